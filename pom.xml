@@ -56,6 +56,7 @@
     <forkCount>0.25C</forkCount>
     <!-- The tags of tests that are left out. .ci/run leaves out none. -->
     <test.excluded>slow,root</test.excluded>
+    <maven.javadoc.skip>true</maven.javadoc.skip>
   </properties>
 
   <dependencyManagement>
@@ -276,8 +277,22 @@
       </build>
     </profile>
 
+    <!-- Javadoc for every module, and not only for those that users call. -->
     <profile>
       <id>release</id>
+      <properties>
+        <maven.javadoc.skip>false</maven.javadoc.skip>
+      </properties>
+    </profile>
+
+    <!-- For the archive's Maven repository. The quick build of ./cutwatch leaves this out. -->
+    <profile>
+      <id>sources-and-javadoc</id>
+      <activation>
+        <property>
+          <name>!maven.test.skip</name>
+        </property>
+      </activation>
       <build>
         <plugins>
           <plugin>

@@ -11,6 +11,7 @@
   <description>The client library: stamps messages, keeps flags and spools its process's history.</description>
 
   <properties>
+    <maven.javadoc.skip>false</maven.javadoc.skip>
     <!-- Its races, and its promise to allocate nothing, must be tested on optimized code. -->
     <test.jvm.flags>-XX:TieredStopAtLevel=4</test.jvm.flags>
   </properties>

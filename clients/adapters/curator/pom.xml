@@ -11,6 +11,7 @@
   <description>Keeps flags for Curator's leaders and locks, and stamps their handovers.</description>
 
   <properties>
+    <maven.javadoc.skip>false</maven.javadoc.skip>
     <curator.version>5.9.0</curator.version>
     <curator.oldest>5.4.0</curator.oldest>
   </properties>

@@ -11,6 +11,7 @@
   <description>Stamps gRPC calls and every message of their streams.</description>
 
   <properties>
+    <maven.javadoc.skip>false</maven.javadoc.skip>
     <grpc.version>1.85.1</grpc.version>
     <grpc.oldest>1.45.1</grpc.oldest>
   </properties>

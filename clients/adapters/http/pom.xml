@@ -11,6 +11,7 @@
   <description>Stamps HTTP requests and responses, for the JDK's client and server and for servlets.</description>
 
   <properties>
+    <maven.javadoc.skip>false</maven.javadoc.skip>
     <servlet.version>6.1.0</servlet.version>
     <!-- Its jar holds Servlet 5.0, the first in the package jakarta. -->
     <tomcat.oldest>10.0.27</tomcat.oldest>

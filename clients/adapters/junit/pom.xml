@@ -11,6 +11,7 @@
   <description>A JUnit extension that fails a test if a watch held.</description>
 
   <properties>
+    <maven.javadoc.skip>false</maven.javadoc.skip>
     <!-- To share classes among JVMs, Surefire finds them with its own JUnit, which the other
          versions that are tested here do not fit. -->
     <forkCount>1</forkCount>

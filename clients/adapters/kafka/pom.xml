@@ -11,6 +11,7 @@
   <description>Stamps Kafka records, and the partitions that move in a rebalance.</description>
 
   <properties>
+    <maven.javadoc.skip>false</maven.javadoc.skip>
     <kafka.version>4.4.0</kafka.version>
     <kafka.oldest>2.8.2</kafka.oldest>
   </properties>

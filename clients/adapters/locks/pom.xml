@@ -10,6 +10,10 @@
   <artifactId>cutwatch-locks</artifactId>
   <description>Keeps a flag for locks in Redis, PostgreSQL or etcd, and stamps their handovers.</description>
 
+  <properties>
+    <maven.javadoc.skip>false</maven.javadoc.skip>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.cutwatch</groupId>

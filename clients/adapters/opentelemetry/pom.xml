@@ -11,6 +11,7 @@
   <description>Carries stamps wherever OpenTelemetry carries its context.</description>
 
   <properties>
+    <maven.javadoc.skip>false</maven.javadoc.skip>
     <opentelemetry.version>1.68.0</opentelemetry.version>
     <opentelemetry.oldest>1.0.0</opentelemetry.oldest>
     <grpc.version>1.85.1</grpc.version>

@@ -22,6 +22,10 @@
       <outputDirectory>lib</outputDirectory>
     </fileSet>
     <fileSet>
+      <directory>${project.build.directory}/repository</directory>
+      <outputDirectory>clients/maven</outputDirectory>
+    </fileSet>
+    <fileSet>
       <directory>${project.basedir}/../..</directory>
       <outputDirectory>.</outputDirectory>
       <includes>

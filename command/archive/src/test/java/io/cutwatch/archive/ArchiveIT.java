@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.jar.JarEntry;
 import java.util.jar.JarFile;
 import org.junit.jupiter.api.BeforeAll;
@@ -50,6 +51,28 @@ class ArchiveIT {
       assertThat(jar.stream().map(JarEntry::getName))
           .anyMatch(entry -> entry.matches("io/cutwatch/" + name + "/.*\\.class"));
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"probe", "curator", "grpc", "http", "junit", "kafka", "locks", "opentelemetry"})
+  void itsRepositoryHasEachClientWithSourcesAndJavadoc(String name) throws IOException {
+    assertThat(inRepository(name, ".pom")).content().contains("cutwatch-parent");
+    assertThat(inRepository("parent", ".pom")).hasSameBinaryContentAs(Path.of("../../pom.xml"));
+    Map<String, String> contents =
+        Map.of(".jar", "class", "-sources.jar", "java", "-javadoc.jar", "html");
+    for (var kind : contents.entrySet()) {
+      try (var jar = new JarFile(inRepository(name, kind.getKey()).toFile())) {
+        assertThat(jar.stream().map(JarEntry::getName))
+            .anyMatch(entry -> entry.matches("io/cutwatch/" + name + "/.*\\." + kind.getValue()));
+      }
+    }
+  }
+
+  private static Path inRepository(String name, String ending) {
+    String artifact = "cutwatch-" + name;
+    return home.resolve(
+        Path.of("clients/maven/io/cutwatch", artifact, VERSION, artifact + "-" + VERSION + ending));
   }
 
   @ParameterizedTest
