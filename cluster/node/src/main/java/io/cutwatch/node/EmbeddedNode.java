@@ -33,6 +33,7 @@ import io.cutwatch.node.peers.Peers;
 import io.cutwatch.node.requests.LedgerChanges;
 import io.cutwatch.node.requests.LocalDebugger;
 import io.cutwatch.os.Daemons;
+import io.cutwatch.shipper.DelayBudget;
 import io.cutwatch.shipper.Shipper;
 import io.cutwatch.shipper.ShipperConfig;
 import io.cutwatch.store.StoreConfig;
@@ -109,7 +110,7 @@ public final class EmbeddedNode extends LocalDebugger {
           store.followLedger();
           EmbeddedNode node = assemble(resources, data, ledger, store, checkers, any -> true);
           var shipping = new ShipperConfig(HOST, spoolRoot, List.of(store.address()), null, run);
-          node.supervise(resources.add(Shipper.start(shipping)));
+          node.supervise(resources.add(Shipper.start(shipping.within(DelayBudget.LEAST))));
           return node;
         });
   }

@@ -1,7 +1,5 @@
 package io.cutwatch.shipper;
 
-import static io.cutwatch.wire.Message.Hints.SHORTEST_TICK_MILLIS;
-
 import io.cutwatch.shipper.RunIntake.Depth;
 import io.cutwatch.wire.Address;
 import io.cutwatch.wire.Clock;
@@ -44,7 +42,10 @@ public final class Dispatcher {
   }
 
   private static final long IDLE_TICK_MILLIS = 50;
-  private static final long TICKS_PER_UPKEEP = 10;
+  private static final long UPKEEP_MILLIS = 100;
+
+  /** The longest time between calls while somebody waits for more than the next page. */
+  private static final long HURRIED_MILLIS = 10;
 
   private static final long REPORT_MILLIS = 1_000;
   private static final long MIN_PROCESS_CHECK_MILLIS = 100;
@@ -59,6 +60,7 @@ public final class Dispatcher {
   final Streams streams;
   final ClockWatch clockWatch;
 
+  private final long tickMillis;
   private final Spools spools;
   private final Warnings warnings;
   private final Warnings spoolTrouble;
@@ -79,8 +81,8 @@ public final class Dispatcher {
    */
   private boolean mayShip;
 
-  private long tickMillis = SHORTEST_TICK_MILLIS;
   private long lagMicros;
+  private long lastTickAtMillis;
   private long lastLazyTurn;
   private long upkeepAtMillis;
 
@@ -93,7 +95,9 @@ public final class Dispatcher {
       String project,
       List<Address> stores,
       @Nullable String onlyRun,
+      DelayBudget budget,
       Environment world) {
+    tickMillis = budget.tickMillis();
     this.host = host;
     this.project = project;
     clock = world.clock();
@@ -136,8 +140,11 @@ public final class Dispatcher {
     }
     clockWatch.tick(views.current(), placement.stores());
     intake.runs().forEach(run -> attempt(() -> run.discover(false)));
-    long wallMillis = Math.round(arrivalMillis() / tickMillis) * tickMillis;
-    ship(wallMillis);
+    long wallMillis = Math.floorDiv(arrivalMillis() + HURRIED_MILLIS / 2, tickMillis) * tickMillis;
+    if (wallMillis != lastTickAtMillis || streams.haveBacklog() || owesPages()) {
+      lastTickAtMillis = mayShip ? wallMillis : 0;
+      ship(wallMillis);
+    }
     boolean checked = now >= processCheckAtMillis;
     if (checked) {
       checkProcesses(now);
@@ -152,17 +159,47 @@ public final class Dispatcher {
       views.confirm();
     }
     views.sendRequests(router.links());
-    boolean idle = views.current() != null && requests.isEmpty() && !views.isConfirming();
+    long untilNextMillis =
+        Math.max(1, Math.min(2 * tickMillis, wallMillis + tickMillis - arrivalMillis()));
+    if (awaitsAnswer() || streams.haveBacklog() || isEnding()) {
+      return untilNextMillis < HURRIED_MILLIS * 3 / 2 ? untilNextMillis : HURRIED_MILLIS;
+    }
+    return isIdle() ? IDLE_TICK_MILLIS : untilNextMillis;
+  }
+
+  private boolean awaitsAnswer() {
+    return views.current() == null || !requests.isEmpty() || views.isConfirming();
+  }
+
+  /** Whether a verdict, or the shipper's exit, waits for what it has yet to do. */
+  private boolean isEnding() {
+    boolean ending = stopping;
+    for (RunShipping run : intake.runs()) {
+      ending |= run.isFinishing();
+    }
+    return ending;
+  }
+
+  /** Whether that includes bytes that are in no page yet. */
+  private boolean owesPages() {
+    boolean owes = stopping;
+    for (RunShipping run : intake.runs()) {
+      owes |= run.owesPages();
+    }
+    return owes;
+  }
+
+  private boolean isIdle() {
+    boolean idle = true;
     for (RunShipping run : intake.runs()) {
       idle &= run.isDone();
     }
-    long untilNextMillis = wallMillis + tickMillis - Math.round(arrivalMillis());
-    return idle ? IDLE_TICK_MILLIS : Math.max(1, Math.min(2 * tickMillis, untilNextMillis));
+    return idle;
   }
 
   /** The time by a store's wall clock at which a page sent now would reach it. */
-  private double arrivalMillis() {
-    return (clock.wallMicros() + lagMicros) / 1e3;
+  private long arrivalMillis() {
+    return Math.floorDiv(clock.wallMicros() + lagMicros + 500, 1_000);
   }
 
   private void ship(long wallMillis) {
@@ -186,7 +223,7 @@ public final class Dispatcher {
   }
 
   private void upkeep(long now) {
-    upkeepAtMillis = now + TICKS_PER_UPKEEP * tickMillis;
+    upkeepAtMillis = now + UPKEEP_MILLIS - tickMillis / 2;
     ClusterView view = views.current();
     if (view != null) {
       lengthReports.advance(view);
@@ -194,10 +231,6 @@ public final class Dispatcher {
     router.connect();
     if (streams.removeDone()) {
       routeSoon();
-    }
-    tickMillis = SHORTEST_TICK_MILLIS;
-    for (StoreLink link : router.links()) {
-      tickMillis = Math.max(tickMillis, link.hints().tickMillis());
     }
     lagMicros = router.lagMicros(placement);
     if (now >= reportAtMillis) {
@@ -213,7 +246,9 @@ public final class Dispatcher {
   private void checkProcesses(long now) {
     List<Shipment> shipments = shipments();
     processCheckAtMillis =
-        now + Math.max(MIN_PROCESS_CHECK_MILLIS, shipments.size() / PROCESS_CHECKS_PER_MILLI);
+        now
+            + Math.max(MIN_PROCESS_CHECK_MILLIS, shipments.size() / PROCESS_CHECKS_PER_MILLI)
+            - HURRIED_MILLIS / 2;
     for (Shipment shipment : shipments) {
       if (!shipment.isOver()) {
         attempt(() -> shipment.checkProcessIfQuiet(clock.wallMicros()));

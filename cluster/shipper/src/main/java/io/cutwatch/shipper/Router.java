@@ -7,7 +7,6 @@ import static io.cutwatch.shipper.Delivery.Mode.PROMPT;
 import io.cutwatch.wire.Address;
 import io.cutwatch.wire.ClusterView;
 import io.cutwatch.wire.Link;
-import io.cutwatch.wire.Message;
 import io.cutwatch.wire.Placement;
 import io.cutwatch.wire.Redialer;
 import java.util.ArrayList;
@@ -230,7 +229,7 @@ final class Router {
   }
 
   private static long patienceMillis(StoreLink link) {
-    long between = (long) Message.Hints.TICKS_PER_ACKNOWLEDGEMENT * link.hints().tickMillis();
+    long between = link.hints().acknowledgementMillis();
     return between + Math.min(2 * between, MAX_LATENESS_MILLIS);
   }
 }

@@ -80,6 +80,20 @@ final class RunShipping {
     return archiveDeleted && shipments.isEmpty();
   }
 
+  /** Whether the run has finished, and more is left to do than to follow processes that go on. */
+  boolean isFinishing() {
+    return directory.isFinished()
+        && !isDone()
+        && (!listed || !archiveDeleted || dispatcher.clock.millis() < listByMillis);
+  }
+
+  /** Whether the host's list waits for bytes that are in no page yet. */
+  boolean owesPages() {
+    return lengthsAtFinish != null
+        && lengthsAtFinish.entrySet().stream()
+            .anyMatch(entry -> entry.getKey().paged() < entry.getValue());
+  }
+
   /** Whether some spools are not yet open, and so neither shipped nor known. */
   boolean isBehind() {
     return behind;

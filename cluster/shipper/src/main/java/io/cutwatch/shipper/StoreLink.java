@@ -21,7 +21,7 @@ final class StoreLink extends DialledLink {
   private int queuedBytes;
   private final ViewParts viewParts = new ViewParts();
   private long lagMicros;
-  private Message.Hints hints = new Message.Hints(List.of(), Message.Hints.SHORTEST_TICK_MILLIS);
+  private Message.Hints hints = Message.Hints.FIRST;
   private @Nullable String cluster;
   private @Nullable ClusterView view;
   private String member = "";

@@ -52,6 +52,7 @@ final class StreamWriter {
   private int turn;
   private long pagedInTurn;
   private boolean overdue;
+  private boolean backlog;
 
   StreamWriter(StreamId id, Spools.Run spools, PagePool pool, Warnings warnings) {
     this.id = id;
@@ -117,6 +118,12 @@ final class StreamWriter {
         keptBytes += written.bytes().length;
       }
     }
+    backlog = unvisited > 0;
+  }
+
+  /** Whether its last tick left bytes in the spools, or pages that a prompt store should have. */
+  boolean hasBacklog() {
+    return backlog;
   }
 
   /** A long turn fills the page, and goes on in the next. Returns whether the history has more. */
@@ -164,6 +171,8 @@ final class StreamWriter {
         delivery.sent = first + to;
         delivery.awaited = delivery.sent;
       }
+      backlog |=
+          due && delivery.mode == Delivery.Mode.PROMPT && delivery.sent < first + pages.size();
     }
     overdue = false;
   }

@@ -79,6 +79,16 @@ final class Streams {
     }
   }
 
+  /** Whether some stream has more to send than its last tick could. */
+  boolean haveBacklog() {
+    for (StreamWriter stream : all()) {
+      if (stream.hasBacklog()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   void note(StoreLink from, Message.Position position, Placement placement, long nowMillis) {
     for (StreamWriter stream : all()) {
       if (stream.id.equals(position.stream())) {

@@ -65,6 +65,7 @@ class DispatcherTest implements Clock {
   private final Map<String, TestLink> links = new TreeMap<>();
   private Dispatcher shipper;
   private long nowMillis;
+  private DelayBudget budget = DelayBudget.LEAST;
 
   @BeforeEach
   void connect() {
@@ -74,7 +75,7 @@ class DispatcherTest implements Clock {
                 i -> new RecordedHistory(4 * i, "p" + i, new byte[10_000], micros -> nowMillis))
             .toList();
     startShipper(histories);
-    ticks(7);
+    ticks(9);
     links.values().forEach(link -> link.frames.clear());
   }
 
@@ -101,13 +102,18 @@ class DispatcherTest implements Clock {
             this, new RecordedSpools(RUN, histories), dialer, () -> 1, 16 << 20, 1);
     shipper =
         new Dispatcher(
-            "host", "", members.stream().map(ClusterView.Member::store).toList(), RUN, world);
+            "host",
+            "",
+            members.stream().map(ClusterView.Member::store).toList(),
+            RUN,
+            budget,
+            world);
     ticks(1);
     var run = new ClusterView.Run(RUN, ClusterView.RunState.RUNNING, List.of());
     for (String name : STORES) {
       from(name, new Message.Welcome("cluster", name));
       from(name, new Message.View(new ClusterView("cluster", 1, members, List.of(run))));
-      from(name, new Message.Hints(name.equals("c") ? List.of() : List.of(RUN), 10));
+      from(name, new Message.Hints(name.equals("c") ? List.of() : List.of(RUN), 100));
     }
   }
 
@@ -142,10 +148,52 @@ class DispatcherTest implements Clock {
 
   @Test
   void twoStoresGetAFrameAtEachTickAndTheThirdNowAndThen() {
-    ticks(16);
+    ticks(20);
 
-    assertThat(links.values().stream().map(link -> link.frames.size())).containsExactly(16, 16, 2);
+    assertThat(links.values().stream().map(link -> link.frames.size())).containsExactly(20, 20, 2);
     assertThat(to("c").last().end()).isEqualTo(to("a").last().end());
+  }
+
+  @Test
+  void theDefaultBudgetGivesTwentyTicksASecond() {
+    connectWithTheDefaultBudget();
+    long startMillis = nowMillis;
+
+    ticks(4);
+
+    assertThat(nowMillis - startMillis).isEqualTo(200);
+    assertThat(links.values().stream().map(link -> link.frames.size())).containsExactly(4, 4, 2);
+  }
+
+  @Test
+  void aShipperThatAwaitsTheLedgerLooksSoonerButCutsNoMorePages() {
+    connectWithTheDefaultBudget();
+    shipper.views.confirm();
+    long startMillis = nowMillis;
+
+    ticks(20);
+
+    assertThat(nowMillis - startMillis).isEqualTo(200);
+    assertThat(to("a").frames).hasSize(4);
+  }
+
+  private void connectWithTheDefaultBudget() {
+    budget = DelayBudget.DEFAULT;
+    startShipper(List.of(new RecordedHistory(4, "p", new byte[10_000], micros -> nowMillis)));
+    ticks(1);
+    links.values().forEach(link -> link.frames.clear());
+  }
+
+  @Test
+  void aBacklogDoesNotWaitForTheNextTick() {
+    budget = DelayBudget.DEFAULT;
+    startShipper(List.of(new RecordedHistory(4, "p", new byte[10 << 20])));
+    long startMillis = nowMillis;
+
+    ticks(5);
+
+    assertThat(nowMillis - startMillis).isLessThanOrEqualTo(55);
+    assertThat(to("a").last().end()).isEqualTo(40);
   }
 
   @Test

@@ -149,6 +149,7 @@ final class ShipperSession implements Link.Handler {
     ClusterView view = views.forHost(host, project);
     if (!view.saysTheSameAs(shown)) {
       send(view);
+      acknowledge(); // A run that has finished waits for this.
     }
     if (!hints.equals(shownHints)) {
       shownHints = hints;
@@ -177,10 +178,6 @@ final class ShipperSession implements Link.Handler {
 
   void setReading(boolean reading) {
     link.setReading(reading);
-  }
-
-  int spools() {
-    return use.spools();
   }
 
   StoreStatus.Host status() {

@@ -1,7 +1,5 @@
 package io.cutwatch.store;
 
-import static io.cutwatch.wire.Message.Hints.SHORTEST_TICK_MILLIS;
-
 import io.cutwatch.wire.ClusterView;
 import io.cutwatch.wire.Link;
 import io.cutwatch.wire.Message;
@@ -13,21 +11,19 @@ import org.jspecify.annotations.Nullable;
 
 /** The shippers that are connected to a store, and what they are all told. */
 final class Shippers {
+  /** Each bound that the hosts pass doubles the waits below. */
+  private static final int[] CROWDS = {16, 192};
 
-  /** Each host's tick has a fixed cost, there and here, so each bound passed doubles the tick. */
-  private static final int[] HOSTS_PER_TICK = {16, 192};
+  private static final int SYNC_PATIENCE_MILLIS = 2;
 
-  /** A checker pays for each history at each tick, so these bounds double it too. */
-  private static final int[] SPOOLS_PER_CORE = {640, 1_600, 4_000};
-
-  private static final int CORES = Runtime.getRuntime().availableProcessors();
-
-  private static final int MAX_SYNC_PATIENCE_MILLIS = 4;
+  /** Frames that come within this time belong to one tick. */
+  private static final int ROUND_MILLIS = 5;
 
   private final Store store;
   private final List<ShipperSession> sessions = new ArrayList<>();
   private @Nullable HostViews views;
-  private Message.Hints hints = new Message.Hints(List.of(), SHORTEST_TICK_MILLIS);
+  private Message.Hints hints = Message.Hints.FIRST;
+  private int doublings;
   private boolean shown;
   private boolean reading = true;
   private long roundAtMillis;
@@ -67,28 +63,18 @@ final class Shippers {
   }
 
   void hintsChanged() {
-    long spools = sessions.stream().mapToLong(ShipperSession::spools).sum();
-    int tickMillis = tickMillis(sessions.size(), spools / CORES);
-    var next = new Message.Hints(store.repairer.someMirroredRuns(), tickMillis);
+    doublings = (int) Arrays.stream(CROWDS).filter(bound -> sessions.size() > bound).count();
+    int acknowledgementMillis = Message.Hints.FIRST.acknowledgementMillis() << doublings;
+    var next = new Message.Hints(store.repairer.someMirroredRuns(), acknowledgementMillis);
     shown &= next.equals(hints);
     hints = next;
-  }
-
-  static int tickMillis(int hosts, long spoolsPerCore) {
-    return SHORTEST_TICK_MILLIS
-        << Math.max(passed(HOSTS_PER_TICK, hosts), passed(SPOOLS_PER_CORE, spoolsPerCore));
-  }
-
-  private static long passed(int[] bounds, long count) {
-    return Arrays.stream(bounds).filter(bound -> count > bound).count();
   }
 
   void tick() {
     hintsChanged();
     show();
     // Many shippers take turns, since answering all at once would keep their next pages waiting.
-    long turns =
-        (long) hints.tickMillis() * Message.Hints.TICKS_PER_ACKNOWLEDGEMENT / Store.TICK_MILLIS;
+    long turns = hints.acknowledgementMillis() / Store.TICK_MILLIS;
     long turn = store.clock.wallMicros() / 1_000 / Store.TICK_MILLIS;
     for (ShipperSession session : sessions) {
       session.acknowledgeInTurn(turn, turns);
@@ -112,18 +98,18 @@ final class Shippers {
   void pagesCame() {
     long now = store.clock.millis();
     if (now >= roundAtMillis) {
-      roundAtMillis = now + hints.tickMillis() / 2;
+      roundAtMillis = now + (ROUND_MILLIS << doublings);
       // One round that was split by a delay says little of the next.
       framesExpected = Math.min(sessions.size(), Math.max(frames, framesExpected - 1));
       frames = 0;
     }
     boolean complete = ++frames >= framesExpected;
-    store.flushAfter(complete ? 0 : Math.min(MAX_SYNC_PATIENCE_MILLIS, hints.tickMillis() / 5));
+    store.flushAfter(complete ? 0 : SYNC_PATIENCE_MILLIS << doublings);
   }
 
   void synced() {
-    // At longer ticks, the third copy is due by the time that a shipper could be told.
-    boolean watchful = 2 * hints.tickMillis() < Message.Hints.LAZY_MILLIS;
+    // Telling a crowd would hold up the store for longer than the third copy takes to come.
+    boolean watchful = doublings < CROWDS.length;
     for (int i = 0; i < sessions.size(); i++) {
       sessions.get(i).synced(watchful);
     }

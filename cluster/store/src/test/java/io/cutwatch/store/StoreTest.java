@@ -239,7 +239,7 @@ class StoreTest {
   }
 
   @Test
-  void manyShippersTickLessOftenAndAreAnsweredInTurns() {
+  void manyShippersAreAnsweredInTurns() {
     List<TestLink> links = IntStream.range(0, 200).mapToObj(host -> new TestLink()).toList();
     for (int host = 0; host < links.size(); host++) {
       Link.Handler session = node.store.accept(links.get(host));
@@ -258,7 +258,7 @@ class StoreTest {
     assertThat(links).allMatch(answered);
     assertThat(shipperLink.sent(Message.Hints.class))
         .last()
-        .matches(hints -> hints.tickMillis() == 40);
+        .matches(hints -> hints.acknowledgementMillis() == 400);
   }
 
   @Test

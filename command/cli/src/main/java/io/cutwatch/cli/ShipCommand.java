@@ -7,6 +7,7 @@ import io.cutwatch.model.Projects;
 import io.cutwatch.os.Daemons;
 import io.cutwatch.probe.spool.Host;
 import io.cutwatch.probe.spool.Spool;
+import io.cutwatch.shipper.DelayBudget;
 import io.cutwatch.shipper.Shipper;
 import io.cutwatch.shipper.ShipperConfig;
 import io.cutwatch.wire.Address;
@@ -53,6 +54,14 @@ final class ShipCommand implements Callable<Integer> {
           "After SIGTERM, how long to wait for processes to end and their history to be stored. Default: 25s.")
   Duration drain = Duration.ofSeconds(25);
 
+  @Option(
+      names = "--delay-budget",
+      paramLabel = "DURATION",
+      defaultValue = "${env:CUTWATCH_DELAY_BUDGET}",
+      description =
+          "How soon 99 detections in 100 should come, from 20ms to 200ms. Less takes more CPU. Default: CUTWATCH_DELAY_BUDGET, or 100ms.")
+  @Nullable Duration delayBudget;
+
   @Mixin ClusterOptions cluster;
 
   private volatile int status = ExitStatus.OK;
@@ -62,10 +71,11 @@ final class ShipCommand implements Callable<Integer> {
     Path root = spool == null ? Spool.defaultRoot() : spool;
     String name = Projects.hostName(cluster.project(), host == null ? Host.name() : host);
     List<Address> stores = cluster.addresses().stream().map(Address::store).toList();
-    try (Shipper shipper =
-        Shipper.start(
-            new ShipperConfig(
-                name, cluster.project(), root, stores, cluster.credential.load(), null))) {
+    DelayBudget budget = delayBudget == null ? DelayBudget.DEFAULT : DelayBudget.of(delayBudget);
+    var config =
+        new ShipperConfig(
+            name, cluster.project(), root, stores, cluster.credential.load(), null, budget);
+    try (Shipper shipper = Shipper.start(config)) {
       Lifetime.onSignal(() -> stop(shipper, name));
       Daemons.start("announcer", () -> announce(shipper, root, name));
       shipper.awaitTermination();

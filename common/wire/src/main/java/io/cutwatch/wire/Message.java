@@ -55,17 +55,14 @@ public sealed interface Message {
    * What a shipper paces itself by. It changes no answer.
    *
    * @param mirroredRuns those that the store's node reads as they come, up to {@link #MAX_RUNS}
-   * @param tickMillis how often the store would have pages, given its hosts and their spools
+   * @param acknowledgementMillis how often the shipper hears from the store, unless it is busy
    */
-  record Hints(List<String> mirroredRuns, int tickMillis) implements Message {
-    /** Every tick is this doubled a few times, so that the ticks of all hosts fall together. */
-    public static final int SHORTEST_TICK_MILLIS = 10;
-
-    /** A shipper hears from a store once in so many of its ticks, or sooner if it is busy. */
-    public static final int TICKS_PER_ACKNOWLEDGEMENT = 10;
+  record Hints(List<String> mirroredRuns, int acknowledgementMillis) implements Message {
+    /** Those of a store that mirrors nothing, and has few hosts. */
+    public static final Hints FIRST = new Hints(List.of(), 100);
 
     /** How often the copy goes that no reader waits for, unless a stream is overdue. */
-    public static final int LAZY_MILLIS = 80;
+    public static final int LAZY_MILLIS = 100;
   }
 
   /**

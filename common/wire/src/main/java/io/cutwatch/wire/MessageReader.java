@@ -10,7 +10,7 @@ public final class MessageReader {
   private static final RunState[] RUN_STATES = RunState.values();
 
   private static final int MAX_PORT = 65_535;
-  private static final int MAX_TICK_MILLIS = 1_000;
+  private static final int MAX_ACKNOWLEDGEMENT_MILLIS = 1_000;
 
   private final Decoder in;
 
@@ -54,7 +54,7 @@ public final class MessageReader {
               in.list(in::text),
               in.list(in::text),
               in.list(() -> in.upTo(Placement.GROUPS - 1)));
-      case HINTS -> new Message.Hints(in.list(in::text), in.upTo(MAX_TICK_MILLIS));
+      case HINTS -> new Message.Hints(in.list(in::text), in.upTo(MAX_ACKNOWLEDGEMENT_MILLIS));
       case LAG -> new Message.Lag(in.signed());
       case WELCOME -> new Message.Welcome(in.text(), in.text());
       case VIEW ->

@@ -7,7 +7,7 @@ package io.cutwatch.wire;
 @SuppressWarnings("EnumOrdinal") // The order of both enums is part of the protocol.
 public final class MessageWriter {
   /** Sent in the first message of a link. */
-  static final int VERSION = 7;
+  static final int VERSION = 8;
 
   private final Encoder out;
 
@@ -51,7 +51,7 @@ public final class MessageWriter {
       out.list(m.mirroredRuns(), out::text).list(m.droppedRuns(), out::text);
       out.list(m.surplusGroups(), group -> out.number(group));
     } else if (message instanceof Message.Hints m) {
-      type(MessageType.HINTS).list(m.mirroredRuns(), out::text).number(m.tickMillis());
+      type(MessageType.HINTS).list(m.mirroredRuns(), out::text).number(m.acknowledgementMillis());
     } else if (message instanceof Message.Lag m) {
       type(MessageType.LAG).signed(m.micros());
     } else if (message instanceof Message.Welcome m) {

@@ -150,7 +150,7 @@ class MessageCodecTest {
     byte[] frame = encode(new Message.Ship("host"));
     frame[1] = 1;
 
-    assertThatThrownBy(() -> MessageReader.read(frame)).hasMessageContaining("version 1, not 7");
+    assertThatThrownBy(() -> MessageReader.read(frame)).hasMessageContaining("version 1, not 8");
   }
 
   @Test

@@ -1,6 +1,7 @@
 package io.cutwatch.simulation;
 
 import io.cutwatch.model.Projects;
+import io.cutwatch.shipper.DelayBudget;
 import io.cutwatch.shipper.Dispatcher;
 import io.cutwatch.shipper.OneRunSpools;
 import io.cutwatch.wire.Address;
@@ -64,7 +65,8 @@ final class SimulatedHost extends OneRunSpools {
             Math.max(world.leastWindowBytes, 1_024 << world.random.nextInt(8)),
             world.random.nextInt(3));
     String onlyRun = run.equals(World.RUN) ? null : run;
-    shipper = new Dispatcher(name, Projects.NONE, seeds, onlyRun, environment);
+    DelayBudget budget = world.random.nextBoolean() ? DelayBudget.DEFAULT : DelayBudget.LEAST;
+    shipper = new Dispatcher(name, Projects.NONE, seeds, onlyRun, budget, environment);
     tick(shipper);
   }
 
