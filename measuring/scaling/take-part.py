@@ -33,6 +33,7 @@ def parse() -> argparse.Namespace:
     parser.add_argument("--cutwatch", default="cutwatch", help="the launcher")
     parser.add_argument("--shippers", default="2", help="for each of --hosts (default: 2)")
     parser.add_argument("--limit", type=int, default=240, help="seconds until the soak is stopped (default: 240)")
+    parser.add_argument("--profile", action="store_true", help="also write where the time went, to profile.md")
     parser.add_argument("soak", nargs="*", help="options of `cutwatch soak`")
     options = parser.parse_args()
     if (options.nodes + options.hosts).count(options.name) != 1:
@@ -114,6 +115,7 @@ def lead(options: argparse.Namespace, stack: ExitStack) -> int:
         connect(machine, AGENT_PORT).close()
     await_cluster(options)
     soak = ["soak", "--cluster", addresses(options.nodes, NODE_PORT), "--agents", addresses(machines, AGENT_PORT)]
+    soak += ["--profile", str(options.results / "profile.md")] if options.profile else []
     soak += ["--json", "--series", str(options.results / "series.csv"), *options.soak]
     process = stack.enter_context(running([options.cutwatch, *soak], options.results / "soak.json"))
     try:

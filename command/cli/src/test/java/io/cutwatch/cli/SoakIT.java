@@ -3,6 +3,8 @@ package io.cutwatch.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -28,6 +30,16 @@ class SoakIT extends SoakFixture {
     JsonNode figures = rightAnswers("--shape fleet --shippers 7 --nodes 3 --seconds 5 --pairs 0");
     assertThat(figures.get("hosts").asInt()).isEqualTo(7);
     assertThat(figures.get("os_processes").asInt()).isEqualTo(3);
+  }
+
+  @Test
+  void aProfileHasEachNodeOnceThoughSeveralHostsShareItsMachine() throws Exception {
+    Path profile = directory.resolve("profile.md");
+    rightAnswers("--transport memory --shippers 2 --seconds 3 --pairs 0 --profile " + profile);
+    List<String> rows = Files.readAllLines(profile);
+    assertThat(rows).filteredOn(row -> row.startsWith("| node 127.0.0.1:")).hasSize(3);
+    assertThat(rows).filteredOn(row -> row.startsWith("| 127.0.0.1 | 3 | 2 |")).hasSize(1);
+    assertThat(rows).anyMatch(row -> row.startsWith("| commit |"));
   }
 
   @Test
@@ -61,6 +73,7 @@ class SoakIT extends SoakFixture {
     "--runs,0,--runs must be",
     "--nodes,0,--nodes must be",
     "--retain,-1,--retain must be",
+    "--profile,no-such-directory/profile.md,cannot be written",
     "--agents,127.0.0.1:1,needs --cluster"
   })
   void badOptionIsRefusedBeforeAnyNodeStarts(String option, String value, String cause) {

@@ -6,6 +6,7 @@ import io.cutwatch.load.rig.Rig;
 import io.cutwatch.load.rig.Workspace;
 import io.cutwatch.load.shapes.Layouts;
 import io.cutwatch.load.soak.Figures;
+import io.cutwatch.load.soak.OutputFiles;
 import io.cutwatch.load.soak.Setup;
 import io.cutwatch.load.soak.Soak;
 import io.cutwatch.load.soak.TimeSeries;
@@ -18,6 +19,7 @@ import io.cutwatch.probe.StampKind;
 import io.cutwatch.report.Units;
 import io.cutwatch.wire.Address;
 import java.io.IOException;
+import java.io.Writer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -158,6 +160,12 @@ public final class SoakCommand implements Callable<Integer> {
           "Also write a CSV row for every 5 s of the main run, and FILE.plants with each delay.")
   private @Nullable Path seriesFile;
 
+  @Option(
+      names = "--profile",
+      paramLabel = "FILE",
+      description = "Also write tables, in Markdown, of where each node's and shipper's time went.")
+  private @Nullable Path profileFile;
+
   @Mixin private ProductOption product = new ProductOption();
 
   @Mixin private ScratchOption scratch = new ScratchOption();
@@ -194,6 +202,9 @@ public final class SoakCommand implements Callable<Integer> {
     if (cluster != null && givenNodes != null) {
       throw new BadInputException("--nodes counts nodes that soak starts, so not with --cluster");
     }
+    if (profileFile != null && faults == Faults.NODES) {
+      throw new BadInputException("--profile needs the nodes to stay up, so not with --faults");
+    }
     WorkloadOptions.requireWithin("--runs", runs, 1, MAX_RUNS);
     if (agents != null && runs > 1) {
       throw new BadInputException(
@@ -212,9 +223,10 @@ public final class SoakCommand implements Callable<Integer> {
     Figures figures;
     try (TimeSeries series =
             seriesFile == null ? null : new TimeSeries(seriesFile, load.rate() * runs);
+        Writer profile = profileFile == null ? null : OutputFiles.create(profileFile);
         Workspace workspace = scratch.open();
         Rig rig = openRig(workspace, nodes, shippers)) {
-      figures = new Soak(rig, plan, series, SoakCommand::log).run();
+      figures = new Soak(rig, plan, series, profile, SoakCommand::log).run();
     }
     System.out.print(json ? figures.toJson() : figures.toText());
     return figures.allRight() ? ExitStatus.OK : ExitStatus.FAILED;

@@ -121,6 +121,15 @@ public final class Agent implements AutoCloseable {
       case SAMPLE -> host.sample();
       case STOP -> host.stop();
       case USAGE -> host.usage();
+      case START_PROFILE -> {
+        host.startProfile(request.nodes());
+        yield null;
+      }
+      case MARK_PROFILE -> {
+        host.markProfile();
+        yield null;
+      }
+      case FINISH_PROFILE -> host.finishProfile();
     };
   }
 

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The connection between a soak and an agent: calls of {@link Host}, as a length and then JSON. */
 final class AgentWire implements AutoCloseable {
-  static final int VERSION = 4;
+  static final int VERSION = 5;
   private static final int MAX_BYTES = 32 << 20;
 
   /** All that an agent can be asked to do. */
@@ -27,7 +27,10 @@ final class AgentWire implements AutoCloseable {
     CLOCK,
     SAMPLE,
     STOP,
-    USAGE
+    USAGE,
+    START_PROFILE,
+    MARK_PROFILE,
+    FINISH_PROFILE
   }
 
   /** A call, with the one argument that it takes, if any. */

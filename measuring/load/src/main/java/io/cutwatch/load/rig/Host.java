@@ -1,5 +1,6 @@
 package io.cutwatch.load.rig;
 
+import io.cutwatch.load.profile.MachineProfile;
 import io.cutwatch.load.tidewater.Workload;
 import io.cutwatch.probe.StampKind;
 import io.cutwatch.wire.Address;
@@ -66,6 +67,14 @@ interface Host extends AutoCloseable {
   Progress stop() throws IOException;
 
   Usage usage() throws IOException;
+
+  /** Prepares to profile its shippers, and these of its nodes. */
+  void startProfile(List<String> nodes) throws IOException;
+
+  /** The profile covers the time from the first mark to the last. */
+  void markProfile() throws IOException;
+
+  MachineProfile finishProfile() throws IOException;
 
   @Override
   void close() throws IOException;

@@ -1,5 +1,7 @@
 package io.cutwatch.load.rig;
 
+import io.cutwatch.load.profile.MachineProfile;
+import io.cutwatch.load.profile.Profiler;
 import io.cutwatch.load.tidewater.Mark;
 import io.cutwatch.load.tidewater.Transport;
 import io.cutwatch.probe.ProbeBuilder;
@@ -12,9 +14,11 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** This machine as a host: worker JVMs, shippers, and meters on whichever nodes are here. */
 final class LocalHost implements Host {
@@ -24,6 +28,7 @@ final class LocalHost implements Host {
   private final String address;
   private final LocalShippers shippers;
   private final Map<String, NodeMeter> nodes = new TreeMap<>();
+  private volatile @Nullable Profiler profiler;
   private List<WorkerProcess> workers = List.of();
   private CompletableFuture<?> allKilled = CompletableFuture.completedFuture(true);
 
@@ -158,6 +163,25 @@ final class LocalHost implements Host {
       parts.put(node.getKey(), node.getValue().read());
     }
     return new Usage(Mark.nowMicros(), parts, shippers.usage());
+  }
+
+  @Override
+  public synchronized void startProfile(List<String> profiled) throws IOException {
+    Map<String, Long> pidByNode = new TreeMap<>();
+    for (String node : profiled) {
+      pidByNode.put(node, Objects.requireNonNull(nodes.get(node)).pid());
+    }
+    profiler = new Profiler(address, pidByNode, shippers.pids(), workspace.resolve("."));
+  }
+
+  @Override
+  public void markProfile() throws IOException {
+    Objects.requireNonNull(profiler).mark();
+  }
+
+  @Override
+  public MachineProfile finishProfile() throws IOException {
+    return Objects.requireNonNull(profiler).finish();
   }
 
   /** Ends the current run's processes. The shippers last as long as the workspace. */

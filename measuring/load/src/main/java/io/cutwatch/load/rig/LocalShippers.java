@@ -55,6 +55,10 @@ final class LocalShippers {
     return List.copyOf(meters.keySet());
   }
 
+  synchronized List<Long> pids() {
+    return meters.values().stream().map(ProcessMeter::pid).toList();
+  }
+
   synchronized Map<String, Usage.Part> usage() throws IOException {
     Map<String, Usage.Part> parts = new LinkedHashMap<>();
     names();

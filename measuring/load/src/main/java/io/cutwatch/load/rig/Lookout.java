@@ -7,6 +7,7 @@ import io.cutwatch.wire.Credential;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -30,8 +31,8 @@ final class Lookout implements AutoCloseable {
   private Map<String, Usage.Part> lastReading = Map.of();
   private CompletableFuture<?> reading = CompletableFuture.completedFuture(true);
 
-  /** After {@link #start}, only {@link #thread} uses it. */
-  private @Nullable RemoteHost host;
+  /** After {@link #start}, only {@link #thread} sets it. */
+  private volatile @Nullable RemoteHost host;
 
   Lookout(Address agent, @Nullable Credential credential, List<Address> members) {
     this.agent = agent;
@@ -43,6 +44,11 @@ final class Lookout implements AutoCloseable {
   Usage start() throws IOException {
     read();
     return sums();
+  }
+
+  /** A profile needs its machine to stay up. */
+  Host host() {
+    return Objects.requireNonNull(host, "an agent has fallen silent");
   }
 
   /** Starts a reading, unless one is under way. */

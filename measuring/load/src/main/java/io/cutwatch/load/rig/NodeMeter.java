@@ -40,6 +40,11 @@ final class NodeMeter {
             .collect(Collectors.joining(" or "));
   }
 
+  long pid() throws IOException {
+    read();
+    return process.pid();
+  }
+
   Usage.Part read() throws IOException {
     if (!process.following()) {
       Matcher pid = PID.matcher(sockets("--listening", "--processes"));

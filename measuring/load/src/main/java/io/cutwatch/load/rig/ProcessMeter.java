@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The CPU time and memory of a program, through its restarts. */
@@ -16,6 +17,10 @@ final class ProcessMeter {
 
   boolean following() {
     return process != null && process.isAlive();
+  }
+
+  long pid() {
+    return Objects.requireNonNull(process, "the process was not found").pid();
   }
 
   void follow(ProcessHandle successor) {

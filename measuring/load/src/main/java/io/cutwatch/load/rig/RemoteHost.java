@@ -1,5 +1,6 @@
 package io.cutwatch.load.rig;
 
+import io.cutwatch.load.profile.MachineProfile;
 import io.cutwatch.load.rig.AgentWire.Call;
 import io.cutwatch.load.rig.AgentWire.Request;
 import io.cutwatch.load.tidewater.Mark;
@@ -112,6 +113,22 @@ final class RemoteHost implements Host {
   @Override
   public Usage usage() throws IOException {
     return Objects.requireNonNull(call(request(Call.USAGE), Usage.class));
+  }
+
+  @Override
+  public void startProfile(List<String> nodes) throws IOException {
+    wire.limitWait(ANSWER_TIMEOUT_MS);
+    call(new Request(AgentWire.VERSION, Call.START_PROFILE, null, nodes, Map.of(), 0), Void.class);
+  }
+
+  @Override
+  public void markProfile() throws IOException {
+    call(request(Call.MARK_PROFILE), Void.class);
+  }
+
+  @Override
+  public MachineProfile finishProfile() throws IOException {
+    return Objects.requireNonNull(call(request(Call.FINISH_PROFILE), MachineProfile.class));
   }
 
   @Override

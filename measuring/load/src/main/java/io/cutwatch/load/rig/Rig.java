@@ -167,6 +167,13 @@ public final class Rig implements AutoCloseable {
     return Usage.merge(parts);
   }
 
+  /** Call {@link #measureNodes} first. */
+  public Profiles startProfiles() throws IOException {
+    List<Host> hosts = new ArrayList<>(all);
+    lookouts.forEach(lookout -> hosts.add(lookout.host()));
+    return new Profiles(hosts);
+  }
+
   /** Call it often, since the counters of a connection go when it closes. */
   public void readNodeMeters() throws IOException {
     Hosts.onEach(withNodes, Host::usage);

@@ -1,14 +1,20 @@
 package io.cutwatch.load.soak;
 
+import io.cutwatch.load.profile.TimeTables;
+import io.cutwatch.load.rig.Profiles;
 import io.cutwatch.load.rig.Rig;
 import io.cutwatch.load.tidewater.Counter;
 import io.cutwatch.load.tidewater.Topology;
 import io.cutwatch.load.tidewater.Watches;
 import io.cutwatch.load.tidewater.Workload;
 import java.io.IOException;
+import java.io.Writer;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -39,12 +45,19 @@ public final class Soak {
   private final Rig rig;
   private final Plan plan;
   private final @Nullable TimeSeries series;
+  private final @Nullable Writer profile;
   private final Consumer<String> log;
 
-  public Soak(Rig rig, Plan plan, @Nullable TimeSeries series, Consumer<String> log) {
+  public Soak(
+      Rig rig,
+      Plan plan,
+      @Nullable TimeSeries series,
+      @Nullable Writer profile,
+      Consumer<String> log) {
     this.rig = rig;
     this.plan = plan;
     this.series = series;
+    this.profile = profile;
     this.log = log;
   }
 
@@ -83,7 +96,8 @@ public final class Soak {
             ? new NodeFaults(
                 rig.saboteur().orElseThrow(), rig.nodes().size(), plan.workload().seed(), log)
             : null;
-    Trial.Outcome main = trial(plan.workload()).run(new MainRun(faults), diskBefore);
+    Profiles profiles = profile == null ? null : rig.startProfiles();
+    Trial.Outcome main = trial(plan.workload()).run(new MainRun(faults, profiles), diskBefore);
     if (series != null) {
       series.addPlants(main.window().from().service().micros(), main.delays());
     }
@@ -97,6 +111,19 @@ public final class Soak {
     return new Figures(plan, rig, main, main.answers().withMistakesOf(earlier), rise, faults);
   }
 
+  private static Map<String, List<Double>> percentiles(Map<String, List<Delay>> stages) {
+    Map<String, List<Double>> millis = new LinkedHashMap<>();
+    stages.forEach(
+        (stage, delays) ->
+            millis.put(
+                stage,
+                TimeTables.PERCENTILES.stream()
+                    .map(percent -> Delay.percentileMillis(delays, percent))
+                    .filter(Objects::nonNull)
+                    .toList()));
+    return millis;
+  }
+
   private Trial trial(Workload workload) {
     return new Trial(rig, workload, plan.setup());
   }
@@ -104,10 +131,12 @@ public final class Soak {
   /** Adds the faults, the time series and news of progress. */
   private final class MainRun implements Trial.Observer {
     private final @Nullable NodeFaults faults;
+    private final @Nullable Profiles profiles;
     private final DiskGauge disk = new DiskGauge(rig.debugger());
     private long openMicros;
 
-    MainRun(@Nullable NodeFaults faults) {
+    MainRun(@Nullable NodeFaults faults, @Nullable Profiles profiles) {
+      this.profiles = profiles;
       this.faults = faults;
     }
 
@@ -117,8 +146,11 @@ public final class Soak {
     }
 
     @Override
-    public void windowOpened(Snapshot first) {
+    public void windowOpened(Snapshot first) throws IOException {
       openMicros = first.service().micros();
+      if (profiles != null) {
+        profiles.mark();
+      }
       if (faults != null) {
         faults.start();
       }
@@ -152,9 +184,22 @@ public final class Soak {
     }
 
     @Override
-    public void windowClosed() throws InterruptedException {
+    public void windowClosed() throws IOException, InterruptedException {
+      if (profiles != null) {
+        profiles.mark();
+      }
       if (faults != null) {
         faults.stop();
+      }
+    }
+
+    @Override
+    public void liveEnded(Window window, Map<String, List<Delay>> delays, int unreported)
+        throws IOException {
+      if (profile != null && profiles != null) {
+        double rate = window.perSecond(Counter.DELIVERED);
+        profile.write(TimeTables.of(profiles.finish(), rate, percentiles(delays), unreported));
+        profile.flush();
       }
     }
   }

@@ -2,7 +2,6 @@ package io.cutwatch.load.soak;
 
 import io.cutwatch.load.rig.Usage;
 import io.cutwatch.load.tidewater.Counter;
-import io.cutwatch.model.BadInputException;
 import java.io.IOException;
 import java.io.Writer;
 import java.nio.file.Files;
@@ -30,11 +29,7 @@ public final class TimeSeries implements AutoCloseable {
   public TimeSeries(Path file, double offeredPerSecond) throws IOException {
     this.offeredPerSecond = offeredPerSecond;
     plantsFile = file.resolveSibling(file.getFileName() + ".plants");
-    try {
-      out = Files.newBufferedWriter(file);
-    } catch (IOException e) {
-      throw new BadInputException(file + ": cannot be written (" + e + ")");
-    }
+    out = OutputFiles.create(file);
     out.write(HEADINGS + "\n");
   }
 

@@ -55,6 +55,14 @@ public final class Trial {
     /** The service runs on until this returns. */
     default void windowClosed() throws IOException, InterruptedException {}
 
+    /**
+     * The wait for the last plants is over. A run that has collapsed may get no further.
+     *
+     * @param delays by stage, and last the whole of each
+     */
+    default void liveEnded(Window window, Map<String, List<Delay>> delays, int unreported)
+        throws IOException {}
+
     /** Called on another thread. */
     default void detected(Reported detection) {}
   }
@@ -130,15 +138,18 @@ public final class Trial {
       runs.forEach(run -> run.start(setup, observer::detected));
       Window window = measure(startServices(true), observer);
       awaitLastPlants();
-      return conclude(window, diskBefore);
+      List<List<Timing>> timings = runs.stream().map(WatchedRun::timings).toList();
+      Map<String, List<Delay>> delays = stages(timings);
+      delays.put("all", delays());
+      observer.liveEnded(window, delays, unreported());
+      return conclude(window, timings, diskBefore);
     } finally {
       runs.forEach(WatchedRun::close);
     }
   }
 
-  private Outcome conclude(Window window, long diskBefore)
+  private Outcome conclude(Window window, List<List<Timing>> timings, long diskBefore)
       throws IOException, InterruptedException {
-    List<List<Timing>> timings = runs.stream().map(WatchedRun::timings).toList();
     Progress last = stopServices();
     long finishMicros = Mark.nowMicros();
     finishRuns();
@@ -154,14 +165,8 @@ public final class Trial {
             .map(node -> Address.parse(node.address()))
             .toList();
     Answers answers = Answers.NONE;
-    Map<String, List<Delay>> stages = new LinkedHashMap<>();
     for (int at = 0; at < runs.size(); at++) {
       answers = answers.plus(runs.get(at).answers(reports.get(at), up));
-      runs.get(at)
-          .stagesOf(timings.get(at))
-          .forEach(
-              (stage, spans) ->
-                  stages.computeIfAbsent(stage, name -> new ArrayList<>()).addAll(spans));
     }
     return new Outcome(
         runs.stream().map(run -> run.name).toList(),
@@ -169,7 +174,7 @@ public final class Trial {
         opening == null ? window : opening,
         answers,
         delays(),
-        stages,
+        stages(timings),
         reports.stream().filter(report -> !report.settled()).findFirst().orElse(reports.get(0)),
         finishSeconds,
         last.count(Counter.DELIVERED),
@@ -178,6 +183,18 @@ public final class Trial {
         status.nodes().size() - up.size(),
         last.count(Counter.ACCOUNTS_LOCKED),
         rig.usage());
+  }
+
+  private Map<String, List<Delay>> stages(List<List<Timing>> timings) {
+    Map<String, List<Delay>> stages = new LinkedHashMap<>();
+    for (int at = 0; at < runs.size(); at++) {
+      runs.get(at)
+          .stagesOf(timings.get(at))
+          .forEach(
+              (stage, spans) ->
+                  stages.computeIfAbsent(stage, name -> new ArrayList<>()).addAll(spans));
+    }
+    return stages;
   }
 
   /** Returns the wall time at which all of them begin to work. */
