@@ -1,6 +1,5 @@
 package io.cutwatch.store;
 
-import io.cutwatch.store.bytes.Coverage;
 import io.cutwatch.store.disk.Disk;
 import io.cutwatch.store.disk.StoreLimits;
 import io.cutwatch.store.partitions.Partition;
@@ -15,7 +14,6 @@ import io.cutwatch.wire.Placement;
 import io.cutwatch.wire.Redialer;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -30,7 +28,7 @@ import java.util.TreeSet;
  */
 final class Repairer {
   /** How much is missing of the histories that belong here. */
-  record Missing(int histories, long bytes, List<StoreStatus.Lack> lacks) {}
+  record Missing(int histories, List<StoreStatus.Lack> lacks) {}
 
   /** After this long without an answer, another peer may be asked for the same bytes. */
   private static final long HEDGE_MILLIS = 500;
@@ -267,36 +265,26 @@ final class Repairer {
         .toList();
   }
 
-  private static long countLacking(Coverage own, Message.Holding offer) {
-    return own.countMissing(offer.history(), offer.start(), offer.length())
-        + offer.behindHoles().stream()
-            .mapToLong(each -> own.countMissing(offer.history(), each.from(), each.to()))
-            .sum();
-  }
-
+  /** As of the last review. It looks at no history's holes, of which there may be thousands. */
   Missing missing() {
     int histories = 0;
-    long bytes = 0;
     List<StoreStatus.Lack> lacks = new ArrayList<>();
     for (Partition partition : store.catalog.partitions()) {
       if (partition.belongsHere) {
-        Map<Long, Long> missing = new HashMap<>();
+        Set<Long> offered = new HashSet<>();
         for (FollowedStore peer : peers()) {
           Offers.OfPartition offers = peer.offers.byPartition().get(partition);
-          for (Message.Holding offer :
-              offers == null ? List.<Message.Holding>of() : offers.lacking.values()) {
-            missing.merge(offer.history(), countLacking(partition.coverage, offer), Math::max);
-          }
+          offered.addAll(offers == null ? Set.of() : offers.lacking.keySet());
         }
-        partition.coverage.withHoles().forEach(history -> missing.putIfAbsent(history, 0L));
-        inDamagedFiles(partition).forEach(history -> missing.putIfAbsent(history, 0L));
-        missing.forEach(
-            (history, offered) ->
-                lacks.add(new StoreStatus.Lack(partition.run.name, history, offered > 0)));
+        Set<Long> missing = new HashSet<>(offered);
+        missing.addAll(partition.coverage.withHoles());
+        missing.addAll(inDamagedFiles(partition));
+        for (long history : missing) {
+          lacks.add(new StoreStatus.Lack(partition.run.name, history, offered.contains(history)));
+        }
         histories += missing.size() + partition.segments.suspects.size();
-        bytes += missing.values().stream().mapToLong(Long::longValue).sum();
       }
     }
-    return new Missing(histories, bytes, lacks);
+    return new Missing(histories, lacks);
   }
 }

@@ -563,7 +563,6 @@ public final class Store {
         diskBytes,
         histories,
         missing.histories(),
-        missing.bytes(),
         new StoreStatus.Share(catalog.ownGroups(), missing.lacks(), catalog.storedGroups()),
         problem,
         blindSpots,

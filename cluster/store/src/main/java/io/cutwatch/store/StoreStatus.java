@@ -9,7 +9,6 @@ import org.jspecify.annotations.Nullable;
  * The state of one store.
  *
  * @param missingCopies histories that belong here, of which confirmed bytes are missing
- * @param missingBytes how many confirmed bytes they lack
  * @param share what belongs here, and which of it is missing
  * @param problem why it takes no writes just now, such as a full disk
  * @param blindSpots why more may be missing than it can tell
@@ -19,7 +18,6 @@ public record StoreStatus(
     long diskBytes,
     int histories,
     int missingCopies,
-    long missingBytes,
     Share share,
     @Nullable String problem,
     BlindSpots blindSpots,

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cutwatch.store.SteppedStore.TestLink;
 import io.cutwatch.store.bytes.Copy;
 import io.cutwatch.store.disk.StoreLimits;
+import io.cutwatch.wire.Extent;
 import io.cutwatch.wire.Link;
 import io.cutwatch.wire.Message;
 import io.cutwatch.wire.Placement;
@@ -15,7 +16,9 @@ import io.cutwatch.wire.Stretch;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.AbstractList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -164,6 +167,31 @@ class UnsyncedPagesTest {
     assertThat(copied()).isEqualTo(10);
   }
 
+  @Test
+  void theStatusLooksAtNoneOfTheHolesInWhatAPeerOffers() {
+    var looks = new AtomicInteger();
+    List<Extent> behindHoles =
+        new AbstractList<>() {
+          @Override
+          public Extent get(int index) {
+            looks.incrementAndGet();
+            return new Extent(20L * index + 20, 20L * index + 30);
+          }
+
+          @Override
+          public int size() {
+            return 500;
+          }
+        };
+    var holding = new Message.Holding(HISTORY, 0, 10, 0, behindHoles, List.of());
+    node.fromPeer("b", new Message.Holdings(RUN, GROUP, List.of(holding)));
+    node.ticks(4);
+    looks.set(0);
+
+    assertThat(node.store.status().missingCopies()).isOne();
+    assertThat(looks).hasValue(0);
+  }
+
   private void shipConfirmed(long number) {
     ship(number, number + 1);
   }
@@ -182,7 +210,8 @@ class UnsyncedPagesTest {
     var holding = new Message.Holding(HISTORY, 0, length, 0);
     node.fromPeer("b", new Message.Holdings(RUN, GROUP, List.of(holding)));
     node.ticks(4);
-    assertThat(node.store.status().missingBytes()).isEqualTo(10);
+    assertThat(node.store.status().share().lacks())
+        .containsExactly(new StoreStatus.Lack(RUN, HISTORY, true));
     assertThat(node.linkTo("b").sent(Message.FetchBytes.class))
         .flatExtracting(Message.FetchBytes::ranges)
         .containsExactly(new Message.Range(HISTORY, length - 10, 10));

@@ -1,6 +1,8 @@
 package io.cutwatch.checker;
 
 import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toList;
 
 import io.cutwatch.checker.base.Base;
 import io.cutwatch.checker.base.KeptBases;
@@ -39,6 +41,8 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -443,25 +447,41 @@ public final class Checker {
     return watches.get(watch).progress(run.lagBytes(), gaps(), new Suggestions(run));
   }
 
-  /** Where the current arming of each watch stands, with the gaps of its ended ones. */
   public List<WatchProgress> progress() {
+    return progressOfEach().stream().map(Supplier::get).flatMap(Optional::stream).toList();
+  }
+
+  /**
+   * For each watch, a way to tell where its current arming stands, with the gaps of its ended ones.
+   * Steps may come in between. A watch that has been removed since gives nothing.
+   */
+  public List<Supplier<Optional<WatchProgress>>> progressOfEach() {
     long lagBytes = run.lagBytes();
     var suggestions = new Suggestions(run);
-    Map<String, List<SharedWatch>> ended =
-        watches.all().filter(SharedWatch::hasEnded).collect(groupingBy(SharedWatch::name));
+    Map<String, List<String>> ended =
+        watches
+            .all()
+            .filter(SharedWatch::hasEnded)
+            .collect(groupingBy(SharedWatch::name, mapping(w -> w.assignment.key(), toList())));
     return watches
         .all()
         .filter(watch -> !watch.hasEnded())
-        .map(
-            watch ->
-                watch
-                    .progress(lagBytes, gaps(), suggestions)
-                    .withGaps(gapsOf(ended.getOrDefault(watch.name(), List.of()))))
+        .map(SharedWatch::name)
+        .<Supplier<Optional<WatchProgress>>>map(
+            name ->
+                () ->
+                    watches
+                        .find(name)
+                        .map(watch -> watch.progress(lagBytes, gaps(), suggestions))
+                        .map(own -> own.withGaps(gapsOf(ended.getOrDefault(name, List.of())))))
         .toList();
   }
 
-  private Stream<List<Gap>> gapsOf(List<SharedWatch> armings) {
-    return armings.stream().flatMap(arming -> arming.shares.stream()).map(s -> s.gaps(gaps()));
+  private Stream<List<Gap>> gapsOf(List<String> armings) {
+    return armings.stream()
+        .flatMap(key -> watches.find(key).stream())
+        .flatMap(arming -> arming.shares.stream())
+        .map(share -> share.gaps(gaps()));
   }
 
   /**

@@ -26,6 +26,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -269,6 +270,11 @@ final class Watches {
   SharedWatch get(String key) {
     regroup();
     return Objects.requireNonNull(watches.get(key), key);
+  }
+
+  Optional<SharedWatch> find(String key) {
+    regroup();
+    return Optional.ofNullable(watches.get(key));
   }
 
   List<String> namesOfFailed() {

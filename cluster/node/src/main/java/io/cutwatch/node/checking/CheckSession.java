@@ -11,7 +11,6 @@ import io.cutwatch.model.Arming;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.model.Detection;
 import io.cutwatch.model.Share;
-import io.cutwatch.model.WatchProgress;
 import io.cutwatch.node.peers.Job;
 import io.cutwatch.node.waiting.UnavailableException;
 import java.io.IOException;
@@ -241,9 +240,5 @@ final class CheckSession {
 
   boolean isFinished() {
     return run != null && run.facts().finished();
-  }
-
-  List<WatchProgress> progress() {
-    return checker.progress();
   }
 }

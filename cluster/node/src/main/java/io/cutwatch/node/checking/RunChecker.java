@@ -23,9 +23,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -84,8 +82,7 @@ final class RunChecker implements Agent {
   private final Runnable drop = this::dropInAFullHeap;
 
   private final CompletableFuture<Void> ended = new CompletableFuture<>();
-  private final AtomicReference<@Nullable CompletableFuture<List<WatchProgress>>> progressWanted =
-      new AtomicReference<>();
+  private final ProgressRequests progress;
 
   private volatile State state = State.OPENING;
   private volatile boolean stopping;
@@ -94,7 +91,6 @@ final class RunChecker implements Agent {
   private volatile int rosterSize;
   private volatile long levelNanos;
   private volatile @Nullable String problem;
-  private volatile List<WatchProgress> lastProgress = List.of();
 
   private @Nullable CheckSession session;
   private long memoryBytes;
@@ -126,6 +122,7 @@ final class RunChecker implements Agent {
     wake = context.scheduler().wakerOf("checker", this);
     stopwatch = new Stopwatch(context.scheduler()::wallMicros);
     pace = new PaceMeter(job, context.scheduler()::nanoTime);
+    progress = new ProgressRequests(context.scheduler()::nanoTime);
     feed = new Feed(inbox, wake);
     resumption = context.saved().of(job, wake);
     memory = context.memory().newGrant(wake);
@@ -192,19 +189,13 @@ final class RunChecker implements Agent {
 
   /** The checker's account of its watches, or its last one if it gives none in time. */
   CompletableFuture<List<WatchProgress>> progress(Duration patience) {
-    return checkersProgress(patience).thenApply(unchecked::addTo);
-  }
-
-  private CompletableFuture<List<WatchProgress>> checkersProgress(Duration patience) {
-    if (state != State.CHECKING) {
-      return CompletableFuture.completedFuture(lastProgress);
+    CompletableFuture<List<WatchProgress>> account =
+        CompletableFuture.completedFuture(progress.last());
+    if (state == State.CHECKING) {
+      account = progress.ask(patience);
+      wake.run();
     }
-    CompletableFuture<List<WatchProgress>> answer =
-        progressWanted.updateAndGet(asked -> asked == null ? new CompletableFuture<>() : asked);
-    wake.run();
-    return Objects.requireNonNull(answer)
-        .copy()
-        .completeOnTimeout(lastProgress, patience.toNanos(), TimeUnit.NANOSECONDS);
+    return account.thenApply(unchecked::addTo);
   }
 
   /** Has the checker's thread work the inquiry out, between its steps. */
@@ -349,9 +340,8 @@ final class RunChecker implements Agent {
     if (weight.count(open.checker().recordsRead(), nowNanos)) {
       askForMemory();
     }
-    if (progressWanted.get() != null) {
-      tellProgress(open.progress());
-    }
+    boolean reporting =
+        progress.work(open.checker()::progressOfEach, context.scheduler().nanoTime() - nowNanos);
     // A survey, a snapshot or a question may leave more to do for seconds, and is no backlog.
     levelNanos = open.isLevel() ? nowNanos : levelNanos;
     if (hadToWait && nowNanos - openedNanos >= BEHIND_NANOS) {
@@ -373,7 +363,7 @@ final class RunChecker implements Agent {
         return beginToLeave(open, nowNanos);
       }
     }
-    return feed.waitNanos(context.scheduler().nanoTime());
+    return reporting ? 0 : feed.waitNanos(context.scheduler().nanoTime());
   }
 
   private @Nullable String problemOfWatches() {
@@ -462,7 +452,7 @@ final class RunChecker implements Agent {
   private long beginToLeave(CheckSession open, long nowNanos) {
     dueNanos = nowNanos + LAST_COMMIT_NANOS;
     state = State.LEAVING;
-    tellProgress(open.progress());
+    progress.endWith(open.checker().progress());
     return 0;
   }
 
@@ -475,14 +465,6 @@ final class RunChecker implements Agent {
       return 0;
     }
     return RETRY_NANOS / 10;
-  }
-
-  private void tellProgress(List<WatchProgress> progress) {
-    lastProgress = progress;
-    CompletableFuture<List<WatchProgress>> asked = progressWanted.getAndSet(null);
-    if (asked != null) {
-      asked.complete(progress);
-    }
   }
 
   private void close(State next, long nextNanos) throws IOException {
@@ -499,7 +481,7 @@ final class RunChecker implements Agent {
       inbox.close();
       feed.reset();
       questions.rewind();
-      tellProgress(lastProgress);
+      progress.endWith(progress.last());
       if (next == State.RESTING || displaced) {
         turns.giveBack();
       }

@@ -75,7 +75,6 @@ public final class UnpackedHistories implements Histories {
         size,
         places.size(),
         0,
-        0,
         StoreStatus.Share.NONE,
         null,
         StoreStatus.BlindSpots.NONE,

@@ -82,7 +82,6 @@ public final class ScriptedHistories implements Histories {
         0,
         runs.values().stream().mapToInt(Map::size).sum(),
         0,
-        0,
         StoreStatus.Share.NONE,
         null,
         StoreStatus.BlindSpots.NONE,

@@ -14,10 +14,7 @@ public final class Ranges {
     if (from >= to) {
       return;
     }
-    int first = 0;
-    while (first < size && bounds[first + 1] < from) {
-      first += 2;
-    }
+    int first = boundsUpTo(from - 1) & ~1;
     int after = first;
     while (after < size && bounds[after] <= to) {
       after += 2;
@@ -35,22 +32,20 @@ public final class Ranges {
 
   /** The first offset from this one on that is not in the set. */
   public long firstMissing(long from) {
-    for (int i = 0; i < size && bounds[i] <= from; i += 2) {
-      if (bounds[i + 1] > from) {
-        return bounds[i + 1];
-      }
-    }
-    return from;
+    int passed = boundsUpTo(from);
+    return passed % 2 == 0 ? from : bounds[passed];
   }
 
   /** Where the first range after this offset starts, or {@link Long#MAX_VALUE}. */
   public long nextStart(long after) {
-    for (int i = 0; i < size; i += 2) {
-      if (bounds[i] > after) {
-        return bounds[i];
-      }
-    }
-    return Long.MAX_VALUE;
+    int next = (boundsUpTo(after) + 1) & ~1;
+    return next < size ? bounds[next] : Long.MAX_VALUE;
+  }
+
+  /** How many bounds are at most this offset. That is odd just for an offset in the set. */
+  private int boundsUpTo(long offset) {
+    int found = Arrays.binarySearch(bounds, 0, size, offset);
+    return found >= 0 ? found + 1 : -found - 1;
   }
 
   public long end() {

@@ -140,7 +140,7 @@ public final class WatchChecker {
     this.assignment = assignment;
     this.condition = condition;
     run.flagNames().declareDerived(condition);
-    origin = new Origin(run, shard.handoffs(), assignment.arming(), condition, base);
+    origin = new Origin(shard, assignment.arming(), condition, base);
     Long given = assignment.spec().sinceMicros();
     Long since = members == null ? origin.since(given) : given;
     WallLimits limits = new WallLimits(run, condition, since, origin);

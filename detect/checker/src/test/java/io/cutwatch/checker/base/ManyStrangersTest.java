@@ -37,6 +37,7 @@ class ManyStrangersTest implements Findings {
   void runJobsAndMakeABase() {
     checker.factsChanged(new RunFacts(1, null, false, List.of(), List.of(), List.of()));
     checker.addWatch(new WatchSpec("w", "lock@$x AND lock@$y", null));
+    checker.addWatch(new WatchSpec("named", "lock@job-1 AND lock@job-2", null));
     runJobs(true);
     NeedsSurvey survey = checker.survey(0);
     Needs needs = survey.step();
@@ -46,7 +47,7 @@ class ManyStrangersTest implements Findings {
     Map<Long, Long> lengths = new HashMap<>();
     probes.forEach(probe -> lengths.put(probe.id(), probe.length()));
     var maker = new BaseMaker(Base.START, this::read, lengths, RunFacts.NONE, List.of(needs));
-    checker.rebase(KeptBases.of(MemoryBase.START.next(maker, Map.of("w", 0L)).base()));
+    checker.rebase(KeptBases.of(MemoryBase.START.next(maker, Map.of("w", 0L, "named", 0L)).base()));
     assertThat(checker.bases().oldest().cutoffs())
         .filteredOn(at -> at.lastEvent() > 0)
         .hasSizeGreaterThan(JOBS / 2);
@@ -68,6 +69,15 @@ class ManyStrangersTest implements Findings {
     assertThat(checker.progress("w").gaps())
         .filteredOn(ManyStrangersTest::isOfStranger)
         .hasSize(64);
+  }
+
+  @Test
+  void aReportLooksOnlyAtTheProcessesThatAWatchIsAbout() {
+    runJobs(true);
+    long before = checker.effort();
+
+    assertThat(checker.progress("named").gaps()).noneMatch(ManyStrangersTest::isOfStranger);
+    assertThat(checker.effort() - before).isLessThan(10);
   }
 
   private static boolean isOfStranger(Gap gap) {

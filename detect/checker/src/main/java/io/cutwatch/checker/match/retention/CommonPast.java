@@ -90,7 +90,7 @@ public final class CommonPast {
     run = watch.run();
     past = watch.handoffs().cones().create();
     Participants participants = watch.origin().participants();
-    parties = run.opened().stream().filter(participants::includes).toList();
+    parties = participants.all();
     parties.forEach(party -> seenThrough.put(party, seen.applyAsLong(party)));
     parties.stream()
         .filter(this::mayStartInTime)

@@ -11,6 +11,7 @@ import io.cutwatch.checker.index.FlagNames;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.match.elimination.Intervals;
+import io.cutwatch.checker.match.elimination.Shard;
 import io.cutwatch.checker.match.elimination.WatchContext;
 import io.cutwatch.checker.match.pattern.Instance;
 import io.cutwatch.checker.match.pattern.Literal;
@@ -46,7 +47,7 @@ public final class Origin {
   private static final long UNKNOWN = -1;
 
   private final RunIndex run;
-  private final Handoffs handoffs;
+  private final Shard shard;
   private final Arming arming;
   private final Condition condition;
   private final Participants participants;
@@ -59,9 +60,9 @@ public final class Origin {
   /** By timeline, the time of the cut. */
   private long[] floors = {};
 
-  public Origin(RunIndex run, Handoffs handoffs, Arming arming, Condition condition, Base base) {
-    this.run = run;
-    this.handoffs = handoffs;
+  public Origin(Shard shard, Arming arming, Condition condition, Base base) {
+    this.shard = shard;
+    run = shard.run();
     this.arming = arming;
     this.condition = condition;
     participants = new Participants(run, FlagsOnly.recorded(condition));
@@ -73,7 +74,7 @@ public final class Origin {
     base = later;
     coverage = base.coverage(arming);
     latecomers = new Latecomers(run, base, arming, condition);
-    strangers = new Strangers(run, handoffs, base, arming, participants, latecomers);
+    strangers = new Strangers(shard, base, arming, participants, latecomers);
     numbers = new IntervalNumbers(base, condition);
     floors = new long[0];
   }
@@ -83,7 +84,7 @@ public final class Origin {
   }
 
   Handoffs handoffs() {
-    return handoffs;
+    return shard.handoffs();
   }
 
   public Condition condition() {

@@ -26,6 +26,9 @@ public final class Participants {
   private final BitSet refused = new BitSet();
   private final Int2IntHashMap declaredWhenAsked = new Int2IntHashMap(-1);
 
+  private final List<Timeline> admitted = new ArrayList<>(0);
+  private int openedSeen;
+
   Participants(RunIndex run, Condition condition) {
     this.run = run;
     this.condition = condition;
@@ -68,6 +71,22 @@ public final class Participants {
       }
     }
     return false;
+  }
+
+  /** The processes whose names it {@link #admits}, in the order of their opening. It only grows. */
+  List<Timeline> admitted() {
+    for (; openedSeen < run.opened().size(); openedSeen++) {
+      Timeline process = run.opened().get(openedSeen);
+      if (admits(process.process())) {
+        admitted.add(process);
+      }
+    }
+    return admitted;
+  }
+
+  /** The processes that it {@link #includes}. */
+  List<Timeline> all() {
+    return admitted().stream().filter(this::includes).toList();
   }
 
   /** Whether the watch names it, or it has declared a flag by which a variable could bind it. */

@@ -3,15 +3,15 @@ package io.cutwatch.checker.match.retention;
 import io.cutwatch.checker.base.Base;
 import io.cutwatch.checker.base.WatchCoverage;
 import io.cutwatch.checker.causality.Answer;
-import io.cutwatch.checker.causality.Handoffs;
 import io.cutwatch.checker.index.Breaks;
+import io.cutwatch.checker.index.Effort;
 import io.cutwatch.checker.index.EventCursor;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
+import io.cutwatch.checker.match.elimination.Shard;
 import io.cutwatch.model.Arming;
 import io.cutwatch.model.Gap;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
@@ -36,7 +36,20 @@ final class Strangers {
 
   private static final String REASON = "it took part before it had heard of trimmed history";
 
+  private static final class Suspect {
+    final Timeline process;
+
+    /** A time up to which it is known to need no look. */
+    long lookedThrough;
+
+    Suspect(Timeline process, long vouchedThrough) {
+      this.process = process;
+      lookedThrough = vouchedThrough;
+    }
+  }
+
   private final RunIndex run;
+  private final Effort effort;
   private final CutFollowers followers;
   private final Base base;
   private final Arming arming;
@@ -50,22 +63,19 @@ final class Strangers {
   /** The gaps that no further history can take away. */
   private final Set<Gap> certain = new LinkedHashSet<>();
 
-  /** By timeline, a time up to which it is known to need no look. */
-  private long[] lookedThrough = {};
+  /** Those that may be strangers, or become so. In most runs a base vouches for all. */
+  private final List<Suspect> suspects = new ArrayList<>(0);
 
+  private int admittedSeen;
   private boolean undecided;
   private boolean leftOutLatecomers;
   private long lookedVersion = -1;
 
   Strangers(
-      RunIndex run,
-      Handoffs handoffs,
-      Base base,
-      Arming arming,
-      Participants participants,
-      Latecomers latecomers) {
-    this.run = run;
-    followers = new CutFollowers(run, handoffs, base, participants);
+      Shard shard, Base base, Arming arming, Participants participants, Latecomers latecomers) {
+    run = shard.run();
+    effort = shard.effort();
+    followers = new CutFollowers(run, shard.handoffs(), base, participants);
     this.arming = arming;
     coverage = base.coverage(arming);
     this.latecomers = latecomers;
@@ -86,17 +96,19 @@ final class Strangers {
       missed.clear();
       undecided = false;
       if (leftOutLatecomers && !latecomers.areMatched()) {
-        lookedThrough = new long[0];
+        suspects.clear();
+        admittedSeen = 0;
       }
       leftOutLatecomers = latecomers.areMatched();
-      coverNewTimelines();
-      for (Timeline process : run.opened()) {
-        if (process.known() > lookedThrough[process.number()]) {
-          examine(process);
+      addNewSuspects();
+      effort.spend(suspects.size());
+      for (Suspect suspect : suspects) {
+        if (suspect.process.known() > suspect.lookedThrough) {
+          examine(suspect);
         }
       }
+      suspects.removeIf(suspect -> suspect.lookedThrough == WatchCoverage.FOR_GOOD);
     }
-
     List<Gap> all =
         Stream.of(coverage.missed(), certain, missed)
             .flatMap(Collection::stream)
@@ -115,14 +127,16 @@ final class Strangers {
     return gap.reason().equals(REASON);
   }
 
-  private void coverNewTimelines() {
-    int known = lookedThrough.length;
-    if (known < run.all().size()) {
-      lookedThrough = Arrays.copyOf(lookedThrough, run.all().size());
-      for (int number = known; number < lookedThrough.length; number++) {
-        lookedThrough[number] = vouchedThrough(run.numbered(number));
+  private void addNewSuspects() {
+    List<Timeline> admitted = participants.admitted();
+    effort.spend(admitted.size() - admittedSeen);
+    for (Timeline process : admitted.subList(admittedSeen, admitted.size())) {
+      long vouched = vouchedThrough(process);
+      if (vouched != WatchCoverage.FOR_GOOD) {
+        suspects.add(new Suspect(process, vouched));
       }
     }
+    admittedSeen = admitted.size();
   }
 
   /** Whether nothing in the cut can match, or all of it is a gap already. */
@@ -142,7 +156,7 @@ final class Strangers {
   Map<Long, Long> vouched(TrimBounds bounds) {
     boolean moot = isMoot();
     Map<Long, Long> vouched = new HashMap<>();
-    for (Timeline process : run.opened().stream().filter(participants::includes).toList()) {
+    for (Timeline process : participants.all()) {
       if (bounds.leavesOut(process)) {
         continue;
       }
@@ -177,10 +191,11 @@ final class Strangers {
     return coverage.vouched().getOrDefault(process.history(), NO_START);
   }
 
-  private void examine(Timeline process) {
-    long start = isStranger(process) ? firstStart(process) : NO_START;
+  private void examine(Suspect suspect) {
+    Timeline process = suspect.process;
+    long start = isStranger(process) ? firstStart(process, suspect.lookedThrough) : NO_START;
     if (start == NO_START || arming.endedBefore(process.wallAt(start), run.clocks())) {
-      lookedThrough[process.number()] = process.known();
+      suspect.lookedThrough = process.known();
       return;
     }
     Answer follows = certain.size() < MAX_GAPS ? followers.follows(process, start) : Answer.NO;
@@ -188,7 +203,7 @@ final class Strangers {
     reported.set(process.number(), follows != Answer.YES);
     undecided |= follows == Answer.LATE;
     if (follows == Answer.NO || follows == Answer.YES) {
-      lookedThrough[process.number()] = Long.MAX_VALUE;
+      suspect.lookedThrough = WatchCoverage.FOR_GOOD;
     }
     if (follows != Answer.YES && certain.size() < MAX_GAPS) {
       (follows == Answer.NO ? certain : missed).add(base.trimmed(process.process(), REASON));
@@ -196,7 +211,7 @@ final class Strangers {
   }
 
   /** No interval of the watch starts earlier on it, but for those that were vouched for. */
-  private long firstStart(Timeline process) {
+  private long firstStart(Timeline process, long lookedThrough) {
     long after = vouchedThrough(process);
     if (process.known() <= after) {
       return NO_START;
@@ -209,7 +224,7 @@ final class Strangers {
     if (flags.stream().allMatch(flag -> process.changeCount(flag, true) == 0)) {
       return NO_START;
     }
-    long from = Math.max(after, lookedThrough[process.number()]);
+    long from = Math.max(after, lookedThrough);
     EventCursor event = new EventCursor(process, process.positionAt(Math.max(0, from)));
     for (; event.hasNext(); event.skip()) {
       if (event.time() > from
