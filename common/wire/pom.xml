@@ -16,10 +16,6 @@
       <artifactId>cutwatch-model</artifactId>
       <version>${project.version}</version>
     </dependency>
-    <dependency>
-      <groupId>io.netty</groupId>
-      <artifactId>netty-handler</artifactId>
-    </dependency>
     <!-- Optional, to keep native code off the class path of users' tests. -->
     <dependency>
       <groupId>net.java.dev.jna</groupId>

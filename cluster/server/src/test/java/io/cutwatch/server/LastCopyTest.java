@@ -148,7 +148,7 @@ class LastCopyTest {
     Page page = new PageBuilder().add(history, 0, CONTENT.getBytes(UTF_8), 0).build();
     var stream = new StreamId(RUN, Placement.groupOf(history), 1);
     var pages = new Message.Pages(List.of(new Stretch(stream, 0, 0, List.of(page))));
-    try (var transport = new Transport("test", null, 0)) {
+    try (var transport = new Transport("test", null)) {
       eventuallyAnswers(
           "both have it",
           () -> {

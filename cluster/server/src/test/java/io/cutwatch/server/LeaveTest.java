@@ -121,7 +121,7 @@ class LeaveTest extends LeaveFixture {
     Page holed = new PageBuilder().add(history, 50, new byte[10], 0).build();
     var stretch =
         new Stretch(new StreamId(RUN, Placement.groupOf(history), 1), 0, 0, List.of(holed));
-    Transport transport = resources.add(new Transport("test", null, 0));
+    Transport transport = resources.add(new Transport("test", null));
     for (Address node : cluster.addresses) {
       transport.execute(
           () -> {

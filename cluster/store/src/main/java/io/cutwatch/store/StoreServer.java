@@ -30,7 +30,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A store on a real disk and network. Thread-safe. */
 public final class StoreServer implements AutoCloseable {
-  private static final int MAX_LINK_THREADS = 4;
   private static final long STATUS_TIMEOUT_SECONDS = 10;
   private static final long FETCH_TIMEOUT_SECONDS = 5;
 
@@ -46,11 +45,7 @@ public final class StoreServer implements AutoCloseable {
   private StoreServer(StoreConfig config, GrowthListener growth, HostControl control)
       throws IOException {
     disk = new LocalDisk(config.directory());
-    transport =
-        new Transport(
-            "store",
-            config.credential(),
-            Math.min(MAX_LINK_THREADS, Runtime.getRuntime().availableProcessors() / 2));
+    transport = new Transport("store", config.credential());
     thread = new StoreThread(transport);
     try {
       var world = new Store.Environment(Clock.SYSTEM, disk, thread, this::newWorker, thread);

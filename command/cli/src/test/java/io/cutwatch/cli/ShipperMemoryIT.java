@@ -34,8 +34,7 @@ class ShipperMemoryIT {
     ProcessBuilder ship =
         Launcher.command(
             "ship", "--cluster=" + address, "--spool=" + directory.resolve("spool"), key);
-    // With so little, Netty would otherwise use no pool at all.
-    String limit = "-XX:MaxDirectMemorySize=4000k -Dio.netty.allocator.numDirectArenas=1";
+    String limit = "-XX:MaxDirectMemorySize=4000k";
     ship.environment().put("CUTWATCH_JAVA_OPTS", limit);
 
     try (Running node = Running.cutwatch(directory, found)) {

@@ -23,14 +23,10 @@ public final class Decoder {
   private int position;
 
   public Decoder(byte[] buffer) {
-    this(buffer, buffer.length);
+    this(buffer, 0, buffer.length);
   }
 
-  /** Reads the start of an array, of which it keeps nothing in what it returns. */
-  Decoder(byte[] buffer, int size) {
-    this(buffer, 0, size);
-  }
-
+  /** Reads part of an array, of which it keeps nothing in what it returns. */
   public Decoder(byte[] buffer, int from, int to) {
     this.buffer = buffer;
     position = from;

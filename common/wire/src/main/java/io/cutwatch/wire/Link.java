@@ -16,6 +16,9 @@ public interface Link {
   /** While false, the other end's messages pile up on its side. */
   void setReading(boolean reading);
 
+  /** From now on, what arrives may wait for the end of a {@link Loop#doze}. */
+  default void bePatient() {}
+
   /** No message arrives after this, and {@link Handler#closed} follows. */
   void close();
 

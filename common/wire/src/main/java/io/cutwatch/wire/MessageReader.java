@@ -22,12 +22,11 @@ public final class MessageReader {
 
   /** Throws {@link MalformedException} unless the frame is exactly one message. */
   public static Message read(byte[] frame) {
-    return read(frame, frame.length);
+    return read(new Decoder(frame));
   }
 
-  /** The same for the start of an array, which may then be used again. */
-  static Message read(byte[] frame, int length) {
-    Decoder in = new Decoder(frame, length);
+  /** The same for part of an array, which may then be used again. */
+  static Message read(Decoder in) {
     Message message = new MessageReader(in).message();
     if (in.hasMore()) {
       throw new MalformedException("bytes follow the end of a message");

@@ -1,190 +1,363 @@
 package io.cutwatch.wire;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.handler.codec.DecoderException;
+import static java.nio.channels.SelectionKey.OP_CONNECT;
+import static java.nio.channels.SelectionKey.OP_READ;
+import static java.nio.channels.SelectionKey.OP_WRITE;
+import static java.util.Objects.requireNonNull;
+
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.net.SocketAddress;
+import java.net.StandardSocketOptions;
+import java.nio.ByteBuffer;
+import java.nio.channels.SocketChannel;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Supplier;
-import javax.net.ssl.SSLEngine;
-import javax.net.ssl.SSLPeerUnverifiedException;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * A link on a Netty channel. An empty frame is a pulse. Netty calls it on its {@link LinkThread},
- * and everybody else on the transport's.
- */
-@SuppressWarnings("FutureReturnValueIgnored") // A failed write or close ends in Handler.closed.
-final class TcpLink extends ChannelInboundHandlerAdapter implements Link {
-  private static final Logger LOG = LoggerFactory.getLogger(TcpLink.class);
+/** A link on a socket, with TLS if there is a credential. It is for its loop's thread. */
+final class TcpLink implements Link, EventLoop.User {
+  /**
+   * What the links of a transport have in common.
+   *
+   * @param handshakeWork a handshake takes milliseconds of arithmetic, for which open links must
+   *     not wait
+   */
+  record Shared(
+      EventLoop loop, Buffers buffers, @Nullable Credential credential, Executor handshakeWork) {}
 
-  private static final int MAX_SILENT_CHECKS = 5;
-
-  private final FrameCodec codec;
-  private final LinkThread thread;
-  private final List<Message> unsent = new ArrayList<>();
-  private @Nullable Channel channel;
-  private @Nullable Handler handler;
-  private volatile Supplier<Bearer> bearer = () -> Bearer.ANYONE;
-  private volatile boolean closed;
-  private boolean sentSinceCheck;
-  private volatile boolean heardSinceCheck;
-  private int silentChecks;
-
-  /** The codec, with which it writes, is that of the transport's thread. */
-  TcpLink(FrameCodec codec, LinkThread thread) {
-    this.codec = codec;
-    this.thread = thread;
+  private enum State {
+    /** For a name's address, or for word of who has called. */
+    WAITING,
+    CONNECTING,
+    SHAKING_HANDS,
+    /** Another thread has the handshake. */
+    WORKING,
+    OPEN,
+    CLOSED
   }
 
-  void attach(Channel channel, Handler handler) {
-    this.channel = channel;
+  private record Socket(SocketChannel channel, EventLoop.Watch watch, Outgoing out) {}
+
+  private static final Logger LOG = LoggerFactory.getLogger(TcpLink.class);
+
+  private static final int CONNECT_MILLIS = 2_000;
+  private static final int HANDSHAKE_MILLIS = 10_000;
+
+  /** So that one link's backlog cannot keep the thread from the others. */
+  private static final int READS_PER_TURN = 32;
+
+  private final Shared shared;
+  private final Consumer<@Nullable Throwable> onSettled;
+  private final Frames frames = new Frames(this::deliver);
+  private final Liveness liveness = new Liveness();
+  private final List<ByteBuffer> unsent = new ArrayList<>();
+  private State state = State.WAITING;
+  private @Nullable Socket socket;
+  private @Nullable SocketAddress peer;
+  private @Nullable Tls tls;
+  private @Nullable Handler handler;
+  private boolean reading = true;
+  private boolean patient;
+  private boolean dialled;
+
+  /** {@code onSettled} hears once: null when the link has opened, or else why it never will. */
+  TcpLink(Shared shared, Consumer<@Nullable Throwable> onSettled) {
+    this.shared = shared;
+    this.onSettled = onSettled;
+  }
+
+  void handleBy(Handler handler) {
     this.handler = handler;
-    channel
-        .closeFuture()
-        .addListener(
-            done -> {
-              closed = true;
-              // Later, since the close may come from inside a call that the handler is making.
-              if (!channel.eventLoop().isShuttingDown()) {
-                channel.eventLoop().execute(() -> thread.toOwner(handler::closed));
-              }
-            });
-    sendUnsent();
+  }
+
+  void connect(InetSocketAddress address) {
+    peer = address;
+    dialled = true;
+    try {
+      if (state == State.WAITING) {
+        SocketChannel channel = SocketChannel.open();
+        adopt(channel);
+        state = State.CONNECTING;
+        shared.loop.after(CONNECT_MILLIS, () -> giveUpIf(state == State.CONNECTING));
+        if (channel.connect(address)) {
+          begin();
+        }
+        watch();
+      }
+    } catch (IOException | RuntimeException e) {
+      fail(e);
+    }
+  }
+
+  /** Takes a channel, which it leaves alone for now. If this throws, that is closed. */
+  void adopt(SocketChannel channel) throws IOException {
+    try {
+      channel.setOption(StandardSocketOptions.TCP_NODELAY, true);
+      peer = peer == null ? channel.getRemoteAddress() : peer;
+      socket = new Socket(channel, shared.loop.watch(channel, this), new Outgoing(channel));
+    } catch (IOException e) {
+      channel.close();
+      throw e;
+    }
+  }
+
+  /** Starts to serve the caller whose channel it has adopted. */
+  void answer() {
+    try {
+      if (state == State.WAITING) {
+        begin();
+        watch();
+      }
+    } catch (IOException | RuntimeException e) {
+      fail(e);
+    }
+  }
+
+  private void begin() throws IOException {
+    if (shared.credential == null) {
+      open();
+    } else {
+      state = State.SHAKING_HANDS;
+      shared.loop.after(HANDSHAKE_MILLIS, () -> giveUpIf(state != State.OPEN));
+      tls = new Tls(shared.credential, dialled, shared.buffers, socket().out);
+      take(emptyBuffer().flip());
+    }
+  }
+
+  private void giveUpIf(boolean late) {
+    if (late) {
+      close();
+    }
+  }
+
+  private void open() {
+    state = State.OPEN;
+    onSettled.accept(null);
+    unsent.forEach(this::write);
+    unsent.clear();
+  }
+
+  @Override
+  public void ready(int operations) {
+    try {
+      if ((operations & OP_CONNECT) != 0 && socket().channel.finishConnect()) {
+        begin();
+      }
+      if ((operations & OP_READ) != 0) {
+        read();
+      }
+      if ((operations & OP_WRITE) != 0 && state != State.CLOSED) {
+        socket().out.resume();
+      }
+      if (operations != OP_READ || state != State.OPEN) {
+        watch();
+      }
+    } catch (IOException | RuntimeException | Error e) {
+      fail(e);
+    }
+  }
+
+  private void read() throws IOException {
+    boolean more = true;
+    for (int reads = 0; more && reads < READS_PER_TURN && wantsBytes(); reads++) {
+      ByteBuffer received = emptyBuffer();
+      if (socket().channel.read(received) < 0) {
+        throw new EOFException();
+      }
+      liveness.heard(); // Part of a frame counts too.
+      more = !received.hasRemaining();
+      take(received.flip());
+    }
+  }
+
+  private boolean wantsBytes() {
+    return state == State.SHAKING_HANDS || (state == State.OPEN && reading);
+  }
+
+  private ByteBuffer emptyBuffer() {
+    ByteBuffer received = shared.buffers.received.clear();
+    if (tls != null) {
+      tls.restore(received);
+    }
+    return received;
+  }
+
+  private void take(ByteBuffer received) throws IOException {
+    if (tls == null) {
+      frames.read(received);
+      return;
+    }
+    boolean wasOpen = state == State.OPEN;
+    ByteBuffer decrypted = shared.buffers.decrypted.clear();
+    try {
+      tls.decrypt(received, decrypted);
+    } finally {
+      // The last message may come together with the end of TLS.
+      if (tls.isEstablished()) {
+        if (!wasOpen) {
+          open();
+        }
+        frames.read(decrypted.flip());
+      }
+    }
+    if (state == State.SHAKING_HANDS && tls.needsWork()) {
+      handOver(tls);
+    }
+    if (!wasOpen || !socket().out.isEmpty()) {
+      watch();
+    }
+  }
+
+  private void handOver(Tls handshake) {
+    state = State.WORKING;
+    shared.handshakeWork.execute(
+        () -> {
+          handshake.work();
+          shared.loop.execute(this::resumeHandshake);
+        });
+  }
+
+  private void resumeHandshake() {
+    try {
+      if (state == State.WORKING) {
+        state = State.SHAKING_HANDS;
+        take(emptyBuffer().flip());
+      }
+    } catch (IOException | RuntimeException e) {
+      fail(e);
+    }
+  }
+
+  private void deliver(Message message) {
+    if (state == State.OPEN) {
+      requireNonNull(handler).received(message);
+    }
   }
 
   @Override
   public void send(Message message) {
-    if (closed) {
-      return;
+    if (state == State.OPEN) {
+      liveness.sent();
+      write(Frames.write(message, shared.buffers.frame));
+    } else if (state != State.CLOSED) {
+      unsent.add(Buffers.copyOf(Frames.write(message, shared.buffers.frame)));
     }
-    if (channel == null || !channel.isActive() || !unsent.isEmpty()) {
-      unsent.add(message);
-      return;
+  }
+
+  private void write(ByteBuffer frame) {
+    Outgoing out = socket().out;
+    try {
+      if (tls == null) {
+        out.write(frame);
+      } else {
+        tls.send(frame);
+      }
+      if (!out.isEmpty()) {
+        watch();
+      }
+    } catch (IOException e) {
+      fail(e);
     }
-    sentSinceCheck = true;
-    channel.writeAndFlush(codec.write(message, channel.alloc()), channel.voidPromise());
+  }
+
+  private void watch() {
+    if (socket != null && state != State.CLOSED) {
+      int others = state == State.CONNECTING ? OP_CONNECT : socket.out.isEmpty() ? 0 : OP_WRITE;
+      int all = others | (wantsBytes() ? OP_READ : 0);
+      socket.watch.set(all, patient && state == State.OPEN ? others : all);
+    }
   }
 
   /** Call every second. It sends a pulse if it has been idle, and closes if the other end has. */
   void checkLiveness() {
-    if (channel == null || !channel.isActive()) {
-      return;
+    if (state != State.WAITING && state != State.CONNECTING) {
+      Liveness.Step step = liveness.check(wantsBytes());
+      if (step == Liveness.Step.CLOSE) {
+        close();
+      } else if (step == Liveness.Step.PULSE && state == State.OPEN) {
+        write(Frames.pulse());
+      }
     }
-    silentChecks = heardSinceCheck || !channel.config().isAutoRead() ? 0 : silentChecks + 1;
-    heardSinceCheck = false;
-    if (silentChecks >= MAX_SILENT_CHECKS) {
-      close();
-    } else if (!sentSinceCheck) {
-      channel.writeAndFlush(
-          channel.alloc().ioBuffer(Integer.BYTES).writeInt(0), channel.voidPromise());
-    }
-    sentSinceCheck = false;
-  }
-
-  void identifyBy(SSLEngine tls, Credential credential) {
-    bearer =
-        () -> {
-          try {
-            return credential.bearerOf(tls.getSession().getPeerCertificates()[0]);
-          } catch (SSLPeerUnverifiedException e) {
-            throw new UncheckedIOException(e);
-          }
-        };
   }
 
   @Override
   public Bearer bearer() {
-    return bearer.get();
-  }
-
-  boolean isClosed() {
-    return closed;
+    try {
+      return tls == null ? Bearer.ANYONE : tls.bearer();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   @Override
   public boolean isWritable() {
-    return channel != null && channel.isActive() && channel.isWritable();
+    return state == State.OPEN && !socket().out.isFull();
   }
 
   @Override
   public void setReading(boolean reading) {
-    if (channel != null) {
-      channel.config().setAutoRead(reading);
-    }
+    this.reading = reading;
+    watch();
   }
 
   @Override
-  public void close() {
-    closed = true;
-    if (channel != null) {
-      channel.close();
-    }
+  public void bePatient() {
+    patient = true;
+    watch();
   }
 
-  @Override
-  public void channelActive(ChannelHandlerContext context) {
-    thread.toOwner(this::sendUnsent);
+  boolean isClosed() {
+    return state == State.CLOSED;
   }
 
-  private void sendUnsent() {
-    List<Message> waiting = List.copyOf(unsent);
-    unsent.clear();
-    waiting.forEach(this::send);
-  }
-
-  @Override
-  public void channelRead(ChannelHandlerContext context, Object read) throws InterruptedException {
-    ByteBuf frame = (ByteBuf) read;
-    try {
-      int bytes = frame.readableBytes();
-      if (bytes > 0 && !closed) {
-        Message message = thread.codec.read(frame);
-        if (!thread.toOwner(() -> deliver(context, message), bytes)) {
-          close(context);
-        }
-      }
-    } finally {
-      frame.release();
-    }
-  }
-
-  private void deliver(ChannelHandlerContext context, Message message) {
-    try {
-      if (!closed && handler != null) {
-        handler.received(message);
-      }
-    } catch (RuntimeException e) {
-      exceptionCaught(context, e);
-    }
-  }
-
-  private void close(ChannelHandlerContext context) {
-    closed = true;
-    context.close();
-  }
-
-  @Override
-  public void channelReadComplete(ChannelHandlerContext context) {
-    heardSinceCheck = true; // Part of a frame counts too.
-  }
-
-  @Override
-  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    Object peer = context.channel().remoteAddress();
-    if (closed || cause instanceof IOException) {
+  private void fail(Throwable cause) {
+    // One that dials would repeat this every second, so its transport says it once.
+    boolean refused = cause instanceof SSLException && !dialled;
+    if (isClosed() || (cause instanceof IOException && !refused)) {
       LOG.debug("The link with {} broke", peer, cause);
-    } else if (cause instanceof MalformedException || cause instanceof DecoderException) {
+    } else if (cause instanceof MalformedException || refused) {
       LOG.warn("Closing the link with {}: {}", peer, cause.getMessage());
     } else {
       LOG.error("Closing the link with {}", peer, cause);
     }
-    close(context);
+    end(cause);
+  }
+
+  @Override
+  public void close() {
+    end(new EOFException("the link was closed"));
+  }
+
+  private void end(Throwable cause) {
+    State before = state;
+    state = State.CLOSED;
+    if (before == State.CLOSED) {
+      return;
+    }
+    if (tls != null && before != State.WORKING) {
+      EventLoop.closeQuietly(tls::close);
+    }
+    if (socket != null) {
+      socket.watch.closeChannel();
+    }
+    if (before != State.OPEN) {
+      onSettled.accept(cause);
+    }
+    if (handler != null) {
+      // Later, since the close may come from inside a call that the handler is making.
+      shared.loop.execute(handler::closed);
+    }
+  }
+
+  private Socket socket() {
+    return requireNonNull(socket);
   }
 }

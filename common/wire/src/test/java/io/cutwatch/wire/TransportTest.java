@@ -11,24 +11,26 @@ import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Consumer;
-import java.util.stream.LongStream;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TransportTest {
   private static final Path OURS = Path.of("../../testing/credentials/ours.p12");
   private static final Path THEIRS = Path.of("../../testing/credentials/theirs.p12");
   private static final Address ANY_PORT = new Address(Address.LOOPBACK, 0);
+  private static final Message HELLO = new Message.Ship("host");
 
   @Test
   void onlyTheSameCredentialIsAnswered() throws Exception {
@@ -63,7 +65,7 @@ class TransportTest {
     try (Transport server = new Transport("server", credential)) {
       Address address = server.listen(ANY_PORT, TransportTest::echo);
       List<Socket> slowCallers = new ArrayList<>();
-      for (int i = 0; i < Transport.MAX_HANDSHAKES; i++) {
+      for (int i = 0; i < Listener.MAX_HANDSHAKES; i++) {
         slowCallers.add(new Socket(address.host(), address.port()));
       }
       try (Socket oneMore = new Socket(address.host(), address.port())) {
@@ -101,51 +103,113 @@ class TransportTest {
     }
   }
 
-  @Test
-  void linksThatFurtherThreadsReadAreHandledOnOneThreadAndInOrder() throws Exception {
-    int count = Transport.MAX_OWN_LINKS + 10;
-    List<Message> script = LongStream.range(0, 200).<Message>mapToObj(Message.Lag::new).toList();
-    Set<Thread> handlers = ConcurrentHashMap.newKeySet();
-    CountDownLatch closes = new CountDownLatch(count);
-    try (Transport server = new Transport("crowded", null, 2);
-        Transport client = new Transport("client", null)) {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void framesOfEverySizeArriveWholeAndInOrderThoughTheReaderPauses(boolean tls) throws Exception {
+    Credential credential = tls ? Credential.load(OURS) : null;
+    var random = new SplittableRandom(1);
+    List<Message.Bytes> script = new ArrayList<>();
+    for (int id = 0; id < 300; id++) {
+      byte[] bytes = new byte[id == 7 ? 8_000_000 : random.nextInt(2 << random.nextInt(20))];
+      random.nextBytes(bytes);
+      script.add(new Message.Bytes(id, new Page(bytes, bytes.length)));
+    }
+    BlockingQueue<Message> heard = new LinkedBlockingQueue<>();
+    CompletableFuture<Link> accepted = new CompletableFuture<>();
+    try (Transport server = new Transport("server", credential);
+        Transport client = new Transport("client", credential)) {
+      Address address = server.listen(ANY_PORT, link -> pausing(link, accepted, heard));
+      Link sender = on(client, () -> client.dial(address, handler(message -> {}, () -> {})));
+      client.execute(() -> sender.send(new Message.Ship("host")));
+      Link reader = accepted.get(60, SECONDS);
+
+      client.execute(() -> script.forEach(sender::send));
+      assertThat(on(client, sender::isWritable)).isFalse();
+      assertThat(heard).isEmpty();
+      server.execute(() -> reader.setReading(true));
+
+      for (Message.Bytes sent : script) {
+        Message.Bytes got = (Message.Bytes) heard.poll(60, SECONDS);
+        assertThat(got.id()).isEqualTo(sent.id());
+        assertThat(Arrays.mismatch(got.page().bytes(), sent.page().bytes())).isEqualTo(-1);
+      }
+      assertThat(on(client, sender::isWritable)).isTrue();
+    }
+  }
+
+  private static Link.Handler pausing(
+      Link link, CompletableFuture<Link> paused, BlockingQueue<Message> later) {
+    return handler(
+        message -> {
+          if (message instanceof Message.Ship) {
+            link.setReading(false);
+            paused.complete(link);
+          } else {
+            later.add(message);
+          }
+        },
+        () -> {});
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theLastMessageBeforeACloseArrives(boolean tls) throws Exception {
+    Credential credential = tls ? Credential.load(OURS) : null;
+    try (Transport server = new Transport("server", credential)) {
       Address address =
           server.listen(
               ANY_PORT,
               link ->
                   handler(
                       message -> {
-                        handlers.add(Thread.currentThread());
-                        if (message instanceof Message.Ship) {
-                          throw new MalformedException("the end");
-                        }
                         link.send(message);
+                        link.close();
                       },
-                      () -> {
-                        handlers.add(Thread.currentThread());
-                        closes.countDown();
-                      }));
-      List<Link> links = new ArrayList<>();
-      for (int i = 0; i < count; i++) {
-        BlockingQueue<Message> echoed = new LinkedBlockingQueue<>();
-        client.execute(
-            () -> {
-              links.add(client.dial(address, handler(echoed::add, () -> {})));
-              script.forEach(links.get(links.size() - 1)::send);
-            });
-        for (Message message : script) {
-          assertThat(echoed.poll(60, SECONDS)).isEqualTo(message);
-        }
-      }
-      assertThat(Thread.getAllStackTraces().keySet())
-          .filteredOn(thread -> thread.getName().startsWith("crowded-"))
-          .hasSize(3);
+                      () -> {}));
 
-      client.execute(() -> links.forEach(link -> link.send(new Message.Ship("host"))));
-
-      assertThat(closes.await(60, SECONDS)).isTrue();
-      assertThat(handlers).hasSize(1);
+      assertThat(isAnswered(address, credential)).isTrue();
     }
+  }
+
+  @Test
+  void aDozingLoopReadsOnlyItsUrgentLinksUntilTheDozeEnds() throws Exception {
+    BlockingQueue<String> events = new LinkedBlockingQueue<>();
+    try (Transport server = new Transport("server", null);
+        Transport client = new Transport("client", null)) {
+      Address address = server.listen(ANY_PORT, TransportTest::echo);
+      Link patient =
+          on(client, () -> client.dial(address, handler(m -> events.add("patient"), () -> {})));
+      Link urgent =
+          on(client, () -> client.dial(address, handler(m -> events.add("urgent"), () -> {})));
+      Runnable sendOnBoth = () -> List.of(patient, urgent).forEach(link -> link.send(HELLO));
+      client.execute(patient::bePatient);
+      client.execute(sendOnBoth);
+      assertThat(List.of(events.take(), events.take())).containsOnly("patient", "urgent");
+
+      client.execute(
+          () -> {
+            sendOnBoth.run();
+            client.after(1_900, () -> events.add("nearly over"));
+            client.doze(2_000, () -> events.add("over"));
+          });
+
+      assertThat(List.of(events.take(), events.take(), events.take(), events.take()))
+          .containsExactly("urgent", "nearly over", "patient", "over");
+    }
+  }
+
+  @Test
+  void aCallerThatFallsSilentGetsPulsesAndIsThenClosed() throws Exception {
+    try (Transport server = new Transport("server", null)) {
+      Address address = server.listen(ANY_PORT, TransportTest::echo);
+      try (Socket client = new Socket(address.host(), address.port())) {
+        assertThat(client.getInputStream().readAllBytes()).isEqualTo(new byte[4 * Integer.BYTES]);
+      }
+    }
+  }
+
+  private static <T> T on(Transport transport, Supplier<T> work) throws Exception {
+    return CompletableFuture.supplyAsync(work, transport).get(60, SECONDS);
   }
 
   @Test
