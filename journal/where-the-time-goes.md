@@ -3,7 +3,111 @@
 ## The question
 
 At the fleet's full size, on separate machines, are the nodes busy, waiting, or held up by a few? One machine of 32 cores
-cannot say: the fleet takes 20 to 32 cores for the debugger alone, and loopback has no round trip.
+cannot say: the debugger alone takes 20 cores or more, and loopback has no round trip.
 
 The smallest cluster that answers it has the six nodes of 4 cores that the target names, and four machines of 8 cores
 for the service and its 300 shippers.
+
+## The method
+
+The machines were virtual, with a round trip of 2 ms through tunnels that run on their own cores. Links had TLS. The nodes
+had no zones. The service ran in memory. Each run is [`soak --profile`](../docs/soak.md#where-the-time-goes), through
+`measuring/scaling/take-part.py --profile`, with `--pairs 0 --clock-tolerance 500` and:
+
+| load | options |
+| --- | --- |
+| the fleet, 75 shippers a machine | `--shape fleet --retain 60 --warm-up 40 --seconds 70` |
+| standard, 15 shippers a machine, three nodes | `--transport memory --warm-up 45 --seconds 50` |
+
+The job never ends, so it has no phases that machines finish. Its phases are the stages of each detection, and its time
+is the cores that it takes and its delay.
+
+### The limit
+
+| part | floor | standard, in cores | the fleet, in cores |
+| --- | --- | --- | --- |
+| shippers: 20 ticks a second on each host | 0.18 ms a tick, with one write through TLS | 0.21 | 1.08 |
+| stores: each host's frame, syncs included | 69 µs with 60 hosts, 27 µs with 300 | 0.08 | 0.16 |
+| two racers: read, match and prove | 63 ns a message, and twice that in the fleet | 0.19 | 0.38 |
+| commits | 0.7 ms each | 0.02 | 0.03 |
+| **all** | | **0.5** | **1.7** |
+
+The floors are those of throwaway prototypes that do only that part, so the limits are estimates. The least p99 at that
+tick is 60 ms: the tick, a sync and a commit.
+
+## Before the redesign: 0.5.0
+
+| load | cores: nodes + shippers | times the limit | delay in ms at 50, 90, 99 and 100% | answers |
+| --- | --- | --- | --- | --- |
+| standard | 2.1 + 2.4 | 9 | 56, 103, 163, 244 | all right |
+| the fleet, seed 4102 | 23 to 30 in all, in three periods of 5 s | 14 to 18 | 19 of 1,460 plants came in the measured time, about a minute late | unchecked: no verdicts when it was stopped, 480 s after its start |
+| the fleet, seed 4103 | 10.6 + 10.1 | 12 | 4 of 1,447 came, 98 s late | unchecked: stopped after 200 s |
+| the fleet, seed 4104 | 10.2 + 9.5 | 12 | 14,717; 42,770; 46,006; 47,363, and 74 had not come 30 s after the measured time | unchecked: stopped after 200 s |
+
+The first fleet run left no profile, because `soak` wrote it only after the verdicts. It is now written before the finish.
+
+### A detection's stages, in ms at 50, 90, 99 and 100%
+
+The wire and the delivery are left out, since the machines' clocks differ by as much.
+
+| load | spool | sync | causes | search | commit |
+| --- | --- | --- | --- | --- | --- |
+| standard | 10, 19, 21, 34 | 6, 16, 38, 60 | 3, 25, 71, 104 | 6, 20, 49, 87 | 15, 37, 65, 110 |
+| the fleet, seed 4104 | 23, 37, 43, 44 | 7, 17, 36, 46 | 48, 596, 1,115, 1,446 | 10, 34, 69, 84 | 52, 101, 172, 977 |
+
+The fleet's stages add up to far less than its delay, so they are of the few detections that came early. Seed 4103 had no
+timings at all. **The stages say nothing of a checker that is far behind.**
+
+### The nodes' machines, in cores of their four
+
+| load | computing | in the kernel, tunnels included | waiting for a disk | stolen by the host | idle | the node's threads that waited for a core | its wake-ups a second |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| standard | 0.3 to 0.7 | 0.3 to 0.6 | 0.03 | 0.1 to 1.4 | 1.3 to 3.0 | 0.2 to 1.1 | 1,000 to 3,400 |
+| the fleet, seed 4103 | 0.8 to 1.8 | 0.8 to 1.0 | 0.03 | 0.2 to 1.5 | 0.6 to 1.1 | 1.4 to 3.5 | 5,100 to 10,500 |
+| the fleet, seed 4104 | 1.0 to 1.6 | 0.9 to 1.0 | 0.04 | 0.1 to 1.5 | 0.4 to 1.4 | 1.5 to 4.9 | 6,000 to 9,200 |
+
+### The CPU, in ns a message
+
+Parts under 1% are in the rest, so each row is a lower bound.
+
+| part | standard | the fleet, seed 4103 | seed 4104 |
+| --- | --- | --- | --- |
+| the store's thread: the kernel | 162 | 718 | 694 |
+| the store's thread: Netty and TLS | 165 | 548 | 520 |
+| the store's thread: our own code | 83 | 614 | 714 |
+| the store's disk threads | 58 | 97 | 195 |
+| checkers: the index, with decoding and reading from stores | 245 | 1,688 | 1,326 |
+| checkers: matching, searches and scratch | 107 | 237 | 605 |
+| checkers: the kernel | 49 | 523 | 401 |
+| GC | | 1,168 | 640 |
+| JIT | 151 | 143 | 302 |
+| the ledger, HTTP and the rest | 386 | 1,343 | 1,427 |
+| **the nodes** | **1,406** | **7,080** | **6,823** |
+| **the shippers**, of which their one thread has over nine tenths | **1,576** | **6,704** | **6,312** |
+
+### Where the checkers' threads waited, in threads of the worst node
+
+| for | seed 4103 | seed 4104 |
+| --- | --- | --- |
+| the store's thread, to read history (`StoreServer.await`) | 1.84 | 0.87 |
+| a core | 1.46 | 1.52 |
+| the step's slowest task (`Batch.await`) | 0.51 | 0.38 |
+| the block cache's locks | 0.29 | |
+| their disk | | 0.09 |
+| and the store's thread itself waited for a core | 0.92 | 1.18 |
+
+### What it says
+
+1. **The shippers are busy, and with ticks.** Each takes 0.03 to 0.04 cores, whether it ships 25,000 messages a second or
+   5,000. They are half of all CPU. So give each less to do.
+2. **So are the stores.** In the fleet their thread takes 1,900 ns a message, against 410 for the same messages from a
+   fifth of the hosts.
+3. **A checker that falls behind gets dearer, and so stays behind.** Its index costs five to seven times as much, since it
+   reads history by history. GC then takes as much as matching, or more.
+4. **It also waits, with cores idle.** Each of those reads goes through the store's one thread, which 300 hosts keep busy and
+   which queues for a core. So change how they coordinate: a backlog must be read as whole pages, and not on that thread.
+5. **The last ones** lost over a core to their host: three nodes in one run, and two in the other. The nodes that lost
+   little had only 0.9 to 1.4 cores idle, so moving work to them would not have been enough. The standard load's p99 of
+   163 ms had two such nodes of three.
+
+No machine waited for its disk to speak of.
