@@ -5,6 +5,7 @@ resources:
   - settings.yaml
   - nodes.yaml
   - shippers.yaml
+  - retire.yaml
 images:
   - name: cutwatch
     newName: registry.example.com/cutwatch # where you pushed the image

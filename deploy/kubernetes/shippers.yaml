@@ -11,10 +11,10 @@ spec:
     spec:
       enableServiceLinks: false
       automountServiceAccountToken: false
-      terminationGracePeriodSeconds: 40 # A shipper drains for 25 s, and then retires.
+      terminationGracePeriodSeconds: 40 # A shipper drains for up to 25 s.
       securityContext: {runAsUser: 1000, runAsGroup: 1000} # The user of the application.
       tolerations: [{operator: Exists}] # The application may run on any machine.
-      # A drain leaves this pod running. This label stops it, so that the machine retires.
+      # A drain leaves this pod running. This label stops it, and starts that of retire.yaml.
       affinity:
         nodeAffinity:
           requiredDuringSchedulingIgnoredDuringExecution:

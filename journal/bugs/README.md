@@ -572,6 +572,7 @@ their file names.
 - [A backlog that was too short kept an application from starting](short-backlog-stopped-restarts.md)
 - [One flipped bit in a snapshot's manifest erased all detections](short-manifest-retracts-detections.md)
 - [A signal that only its sender knew to lack a stamp was a false alarm](signal-that-only-its-sender-knows-of.md)
+- [SIGTERM took a host out of its runs](sigterm-takes-a-host-out-of-its-runs.md)
 - [One silent node made a report take minutes](silent-node-stalls-reports.md)
 - [Two seeds of the simulation kept its story of zones past ten minutes](simulation-rereads-all-history.md)
 - [A story of the simulation timed out beside the property tests](simulation-starved-beside-properties.md)

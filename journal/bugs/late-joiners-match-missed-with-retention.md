@@ -33,7 +33,7 @@ The wall clocks [do not help here](../doubts.md#lost-records): a trimmed interva
   lie differently around that stamp leave the same base, and have different earliest matches. Only keeping all of them would do, which is no retention.
 - **Over 16 keys.** A first interval for each key would keep all the intervals of a run whose keys never repeat.
 - **Three parts or more, `NOT`, and limits on the wall clock** need the first match among the other parts, for every instance that a stranger might complete. That was not built.
-- **A process that restarts after its shipper has retired**, as on SIGTERM, counts as dead while no shipper runs. The cluster has the same records of a host that was shut down for good,
+- **A process that restarts after its host has retired** counts as dead while no shipper runs. The cluster has the same records of a host that was shut down for good,
   and waiting for each of those would stop trimming for ever. It is matched like any other stranger, so one that has heard nothing misses no match.
 
 **Tests.** `TrimGapsTest.aStrangerMatchesATrimmedIntervalOfOneOfManyKeys` and `TrimmingTest.norDoesOneThatHadHeardFromAnother`, expected to fail.

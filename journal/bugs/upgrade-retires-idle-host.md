@@ -10,10 +10,6 @@ started there during the upgrade. Until its shipper was back, an outage was a fa
 **Fix, for upgrades.** The steps now stop the nodes first, so that no shipper can retire. It is the earlier release's shipper that is stopped, so
 no change to this one could help. The tester's script passes in that order.
 
-**Open, for other restarts.** Until the shipper is back, the cluster has the same records as for a host that has gone for good. A gap or a wait would
-follow every retirement, and the manual promises that there is none. Telling the two apart needs a new way to retire, which was not built. The manual
-now says to restart a shipper with SIGKILL, but that is no fix.
+**Other restarts** stayed open in 0.5.0, until [a signal no longer retired a host](sigterm-takes-a-host-out-of-its-runs.md).
 
 **Cost.** In an upgrade, each shipper waits for its `--drain` or for the cluster before it stops.
-
-**Test.** `HostIdentityTest.aProcessThatStartsOnARetiredHostPreventsNeverHeld` is expected to fail.

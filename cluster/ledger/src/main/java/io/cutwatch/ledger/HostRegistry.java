@@ -64,7 +64,7 @@ final class HostRegistry {
               ? "the cluster has no host " + Names.excerpt(name)
               : "the shipper of host "
                   + Names.excerpt(name)
-                  + " is connected; stop it with SIGTERM");
+                  + " is connected; stop it, and run `cutwatch retire` there");
     }
   }
 

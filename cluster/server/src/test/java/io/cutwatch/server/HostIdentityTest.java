@@ -177,7 +177,7 @@ class HostIdentityTest extends HostFixture {
   }
 
   @Test
-  void spoolsOfAnUnknownRunKeepTheHostListedButHoldUpNoOtherRun() throws Exception {
+  void spoolsOfAnUnknownRunKeepTheHostFromRetiring() throws Exception {
     Shipper shipper = ship("h", "spool");
     start(RUN);
     liveHarmlessly(RUN, "spool");
@@ -187,11 +187,10 @@ class HostIdentityTest extends HostFixture {
     assertThat(shipper.retire(Duration.ofSeconds(1))).isFalse();
     assertThat(shipper.hasUnshipped()).isTrue();
     eventually("the status says so", () -> String.valueOf(host("h").problem()).contains("later"));
-    assertThat(shipper.leaveShippedRuns(PATIENCE)).isTrue();
+    assertThat(shipper.obstacle()).contains("later");
     shipper.close();
 
-    finish(RUN);
-    assertThat(finalWatch(RUN).verdict()).isEqualTo(NEVER_HELD);
+    assertThat(cluster.ledger(0).view().awaitedHosts(RUN)).hasSize(1);
     start("later");
     assertThat(cluster.ledger(0).view().awaitedHosts("later")).hasSize(1);
   }
@@ -209,7 +208,6 @@ class HostIdentityTest extends HostFixture {
     shipper = ship("h", "spool");
 
     assertThat(shipper.retire(Duration.ofSeconds(1))).isFalse();
-    assertThat(shipper.leaveShippedRuns(PATIENCE)).isTrue();
 
     assertThat(cluster.run(RUN).facts().unconfirmedHosts()).containsExactly("h");
   }
@@ -228,20 +226,20 @@ class HostIdentityTest extends HostFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a shipper that is being restarted looks just like one that has retired for good",
-      withExceptions = AssertionError.class)
-  void aProcessThatStartsOnARetiredHostPreventsNeverHeld() throws Exception {
+  void aProcessThatStartsWhileItsShipperIsBeingRestartedPreventsNeverHeld() throws Exception {
     ship("h", "spool");
     Shipper restarted = ship("restarted", "restarted");
     start(RUN);
     liveHarmlessly(RUN, "spool");
-    assertThat(restarted.retire(PATIENCE)).isTrue();
+    assertThat(restarted.drain(PATIENCE)).isTrue();
     restarted.close();
     live(RUN, "restarted", "b", true);
     finish(RUN);
+    awaitListsBut(RUN, 1);
+    assertThat(cluster.client.report(RUN, 0).verdict()).isEqualTo(INCOMPLETE);
 
-    assertThat(finalWatch(RUN).verdict()).isNotEqualTo(NEVER_HELD);
+    ship("restarted", "restarted");
+    assertThat(finalWatch(RUN).verdict()).isEqualTo(DETECTED);
   }
 
   @Test

@@ -2,7 +2,6 @@ package io.cutwatch.server;
 
 import static io.cutwatch.api.Verdict.DETECTED;
 import static io.cutwatch.api.Verdict.NEVER_HELD;
-import static io.cutwatch.node.Patience.PATIENCE;
 import static io.cutwatch.node.Patience.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -53,7 +52,6 @@ class NamesakeRunsTest extends HostFixture {
     eventually("the status says so", () -> String.valueOf(host("h").problem()).contains(RUN));
     assertThat(shipper.retire(Duration.ofSeconds(1))).isFalse();
     assertThat(shipper.hasUnshipped()).isTrue();
-    assertThat(shipper.leaveShippedRuns(PATIENCE)).isTrue();
     shipper.close();
     finish(RUN);
     awaitListsBut(RUN, 1);

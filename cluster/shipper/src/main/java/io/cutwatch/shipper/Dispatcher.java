@@ -66,7 +66,7 @@ public final class Dispatcher {
   private final Warnings spoolTrouble;
   private final Router router;
   private final RunIntake intake;
-  private final Retirement retirement;
+  private final Departure departure;
   private final LengthReports lengthReports;
   private final RollAnswers rollAnswers;
   private @Nullable String cluster;
@@ -116,7 +116,7 @@ public final class Dispatcher {
             world.dialer(),
             requests::add);
     intake = new RunIntake(this, spools, onlyRun, world.endedKept());
-    retirement = new Retirement(this, intake);
+    departure = new Departure(this, intake);
     lengthReports = new LengthReports(this, intake);
     rollAnswers = new RollAnswers(this, intake);
     warnings = new Warnings(clock);
@@ -240,7 +240,7 @@ public final class Dispatcher {
         views.confirm();
       }
     }
-    retirement.advance(false);
+    departure.advance(false);
   }
 
   private void checkProcesses(long now) {
@@ -310,7 +310,7 @@ public final class Dispatcher {
       mayShip |= registration.isKnown();
       registration.mend(view);
       findRuns(Depth.CONFIRMED);
-      retirement.advance(true);
+      departure.advance(true);
     }
   }
 
@@ -336,7 +336,7 @@ public final class Dispatcher {
     requests.clear();
     lengthReports.startOver();
     rollAnswers.startOver();
-    retirement.startOver();
+    departure.startOver();
   }
 
   void refused(String cause) {
@@ -364,21 +364,35 @@ public final class Dispatcher {
   /** Asks it to take the host off the cluster's list, once everything is shipped and listed. */
   public void retire() {
     stopping = true;
-    retirement.retire();
+    departure.aimAt(Departure.Goal.RETIRE);
   }
 
   public boolean isRetired() {
-    return retirement.isRetired();
+    return departure.hasReached(Departure.Goal.RETIRE);
   }
 
-  /** Asks it to give up retiring, and to leave only those runs of which all is shipped. */
-  public void leaveShippedRuns() {
+  /** Asks it to hand over all that it has. The host stays in its runs. */
+  public void drain() {
     stopping = true;
-    retirement.leaveShippedRuns();
+    departure.aimAt(Departure.Goal.DRAIN);
   }
 
-  public boolean hasLeft() {
-    return retirement.hasLeft();
+  public boolean isDrained() {
+    return departure.hasReached(Departure.Goal.DRAIN);
+  }
+
+  /** What keeps it from draining or retiring. */
+  String obstacle() {
+    return Stream.of(intake.problem(), spoolTrouble.recent())
+        .filter(problem -> !problem.isEmpty())
+        .findFirst()
+        .or(
+            () ->
+                shipments().stream()
+                    .filter(shipment -> !shipment.isOver())
+                    .map(shipment -> "process " + shipment.spool.process() + " is still running")
+                    .findFirst())
+        .orElse("the cluster has not yet taken all that it has");
   }
 
   boolean isStopping() {

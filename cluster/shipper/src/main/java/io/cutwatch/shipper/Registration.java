@@ -79,7 +79,7 @@ final class Registration {
   }
 
   /** As {@link HostRequest.Retire}. */
-  void retire(List<String> runs, boolean stays, Runnable then) {
+  void retire(List<String> runs, Runnable then) {
     leaving = true;
     if (registers) {
       // The host stays on the list until the last part is in.
@@ -88,7 +88,7 @@ final class Registration {
         requests.add(new HostRequest.Retire(id(), rest.subList(0, Message.MAX_RUNS), true));
         rest = rest.subList(Message.MAX_RUNS, rest.size());
       }
-      requests.add(new HostRequest.Retire(id(), rest, stays), then);
+      requests.add(new HostRequest.Retire(id(), rest, false), then);
     } else {
       then.run();
     }

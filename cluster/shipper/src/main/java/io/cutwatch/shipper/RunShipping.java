@@ -370,14 +370,25 @@ final class RunShipping {
     return !unlisted.isEmpty();
   }
 
-  /** Whether nothing is left to ship or list, so that the host can leave. It lists if it can. */
-  boolean prepareToRetire() throws IOException {
-    giveUpCutShort();
+  /**
+   * Whether nothing is left to ship or list, so that the shipper can stop. It lists if it can.
+   *
+   * @param forGood if not, a live run is not told that its processes have ended: they may restart
+   */
+  boolean handOver(boolean forGood) throws IOException {
+    boolean lists = forGood || directory.isFinished();
+    if (lists) {
+      giveUpCutShort();
+    }
     checkAll();
     if (behind
         || !(listed || (!directory.isFinished() && isWhole()))
         || !shipments.values().stream().allMatch(Shipment::isDelivered)) {
       return false;
+    }
+    if (!lists) {
+      noteDelivered();
+      return dispatcher.clockWatch.giveAccount(name);
     }
     checkArchive();
     return dispatcher.clockWatch.giveAccount(name) && !listDelivered();

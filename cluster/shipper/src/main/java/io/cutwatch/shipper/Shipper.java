@@ -30,7 +30,7 @@ public final class Shipper implements AutoCloseable {
   private final Dispatcher dispatcher;
   private final CompletableFuture<Boolean> ready = new CompletableFuture<>();
   private final CompletableFuture<Boolean> retired = new CompletableFuture<>();
-  private final CompletableFuture<Boolean> left = new CompletableFuture<>();
+  private final CompletableFuture<Boolean> drained = new CompletableFuture<>();
   private final CompletableFuture<Boolean> stopped = new CompletableFuture<>();
 
   Shipper(
@@ -121,7 +121,7 @@ public final class Shipper implements AutoCloseable {
       stopped.completeExceptionally(e);
       ready.complete(false);
       retired.complete(false);
-      left.complete(false);
+      drained.complete(false);
     }
     if (dispatcher.isReady()) {
       ready.complete(true);
@@ -129,8 +129,8 @@ public final class Shipper implements AutoCloseable {
     if (dispatcher.isRetired()) {
       retired.complete(true);
     }
-    if (dispatcher.hasLeft()) {
-      left.complete(true);
+    if (dispatcher.isDrained()) {
+      drained.complete(true);
     }
   }
 
@@ -150,13 +150,19 @@ public final class Shipper implements AutoCloseable {
   }
 
   /**
-   * For a host that cannot retire: has the runs of which all is shipped stop waiting for it.
+   * Ships what there is, and lists it for the runs that have finished. The host stays in the
+   * others.
    *
-   * @return false if time ran out
+   * @return false if time ran out, as when a process is still running
    */
-  public boolean leaveShippedRuns(Duration timeout) throws InterruptedException {
-    transport.execute(dispatcher::leaveShippedRuns);
-    return await(left, timeout.toNanos());
+  public boolean drain(Duration timeout) throws InterruptedException {
+    transport.execute(dispatcher::drain);
+    return await(drained, timeout.toNanos());
+  }
+
+  /** What keeps it from draining or retiring. */
+  public String obstacle() {
+    return CompletableFuture.supplyAsync(dispatcher::obstacle, transport).join();
   }
 
   /** As {@link Dispatcher#hasUnshipped}. A shipper that has stopped cannot tell. */
@@ -190,7 +196,7 @@ public final class Shipper implements AutoCloseable {
     unlock.run();
     ready.complete(false);
     retired.complete(false);
-    left.complete(false);
+    drained.complete(false);
     stopped.complete(true);
   }
 }

@@ -76,6 +76,16 @@ class PowerLossTest {
   }
 
   @Test
+  void aHistoryIsWholeAfterALossOfPowerIfItsShipperHadDrained() throws Exception {
+    probe.close();
+    try (Shipper shipper = ship()) {
+      assertThat(shipper.drain(PATIENCE)).isTrue();
+    }
+    assertThat(cluster.requests).noneMatch(HostRequest.Retire.class::isInstance);
+    assertWholeAfterALossOfPower();
+  }
+
+  @Test
   void aNoteOfDeliveryThatCouldNotBeWrittenIsTriedAgain() throws Exception {
     Path note = file.resolveSibling("delivered");
     Path obstacle = Files.createDirectories(file.resolveSibling("delivered.new/obstacle"));

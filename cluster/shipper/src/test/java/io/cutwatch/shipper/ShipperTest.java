@@ -266,9 +266,9 @@ class ShipperTest {
       try (Shipper shipper = ship(second, null)) {
         assertThat(shipper.awaitReady(PATIENCE)).isTrue();
         assertThat(shipper.hasUnshipped()).isTrue();
-        assertThat(shipper.leaveShippedRuns(PATIENCE)).isTrue();
+        assertThat(shipper.retire(Duration.ofSeconds(1))).isFalse();
       }
-      assertThat(second.requests).endsWith(new HostRequest.Retire(second.host(), List.of(), true));
+      assertThat(second.requests).noneMatch(HostRequest.Retire.class::isInstance);
       assertThat(second.requests).noneMatch(HostRequest.ListHistories.class::isInstance);
       assertThat(second.lengths(0)).isEmpty();
     }

@@ -42,6 +42,7 @@ final class Commands implements Runnable {
           "cluster",
           "node",
           "ship",
+          "retire",
           "credential",
           "revoke",
           "acts",
@@ -101,6 +102,7 @@ final class Commands implements Runnable {
       case "cluster" -> new ClusterCommand();
       case "node" -> new NodeCommand();
       case "ship" -> new ShipCommand();
+      case "retire" -> new RetireCommand();
       case "credential" -> new CredentialCommand();
       case "revoke" -> new RevokeCommand();
       case "acts" -> new ActsCommand();

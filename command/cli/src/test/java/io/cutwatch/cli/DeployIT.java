@@ -89,8 +89,13 @@ class DeployIT {
     for (String path : List.of("/", "/metrics", "/api/status", "/api/runs")) {
       assertThat(get(health, path).statusCode()).as(path).isEqualTo(404);
     }
-    start(common + "MACHINE=m1; " + commandIn("shippers.yaml").replace("/var/spool/", ""))
-        .awaitOutput("as host m1");
+    String machine = common + "MACHINE=m1; ";
+    Running shipper = start(machine + commandIn("shippers.yaml").replace("/var/spool/", ""));
+    shipper.awaitOutput("as host m1");
+    shipper.process.toHandle().destroy();
+    shipper.outcome().expect(0);
+    Running job = start(machine + commandIn("retire.yaml").replace("/var/spool/", ""));
+    assertThat(job.outcome().expect(0).out()).contains("retired host m1");
 
     others.forEach(Running::close);
     await(() -> get(health, "/ready").statusCode() == 503);
@@ -101,7 +106,8 @@ class DeployIT {
   @Test
   void theUnitsAreValidAndTheNodesCommandStopsWithoutFailing() throws Exception {
     assumeInstalled("systemd-analyze");
-    for (String unit : List.of("cutwatch-node.service", "cutwatch-ship@.service")) {
+    for (String unit :
+        List.of("cutwatch-node.service", "cutwatch-ship@.service", "cutwatch-retire@.service")) {
       Files.writeString(
           directory.resolve(unit),
           read("systemd/" + unit)

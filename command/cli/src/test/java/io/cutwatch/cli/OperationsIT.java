@@ -84,6 +84,48 @@ class OperationsIT {
       returned.process.toHandle().destroy();
       returned.outcome().expect(0);
     }
+    retire("idle").expect(0);
+  }
+
+  @Test
+  void sigtermLeavesAHostInItsRunsUntilItIsRetired() throws Exception {
+    try (Running restarted = ship("restarted")) {
+      start("restart");
+      hold("restart", "busy");
+      restarted.process.toHandle().destroy();
+      assertThat(restarted.outcome().expect(0).err()).contains("runs will wait", "cutwatch retire");
+    }
+    hold("restart", "restarted", "unseen");
+    on("finish", "restart").expect(0);
+    assertThat(on("report", "restart", "--wait", "10s").expect(3).err()).contains("host restarted");
+
+    assertThat(retire("restarted").expect(0).out()).isEqualTo("retired host restarted\n");
+    on("report", "restart", "--wait", "1m").expect(1);
+    assertThat(start("after-restart").err()).doesNotContain("restarted");
+  }
+
+  @Test
+  void retireSaysWhatStandsInItsWay() throws Exception {
+    Path spool = directory.resolve("leaving");
+    assertThat(retire("leaving").expect(2).err()).contains("has had no shipper");
+    try (Running leaving = ship("leaving")) {
+      assertThat(retire("leaving").expect(2).err()).contains("already has a shipper");
+      leaving.process.toHandle().destroy();
+      leaving.outcome().expect(0);
+    }
+    assertThat(on("retire", "--host", "other", "--spool", spool).expect(2).err())
+        .contains("was shipped as host leaving");
+    start("lingering");
+    try (Probe unused = Probe.builder("a").run("lingering").spool(spool).open()) {
+      assertThat(
+              on("retire", "--host", "leaving", "--spool", spool, "--wait", "2s").expect(3).err())
+          .contains("process a is still running");
+    }
+    retire("leaving").expect(0);
+  }
+
+  private static Outcome retire(String host) {
+    return on("retire", "--host", host, "--spool", directory.resolve(host));
   }
 
   @Test

@@ -61,6 +61,19 @@ class SoakIT extends SoakFixture {
     }
   }
 
+  @Test
+  void itsHostsRetireFromAClusterThatOutlastsIt() throws Exception {
+    Path data = directory.resolve("cluster");
+    String cluster =
+        Outcome.of("cluster", "up", "--nodes", 1, "--dir", data).expect(0).out().strip();
+    try {
+      rightAnswers("--transport memory --shippers 2 --seconds 3 --pairs 0 --cluster " + cluster);
+      assertThat(Outcome.of("status", "--cluster", cluster).out()).contains("No hosts");
+    } finally {
+      Outcome.of("cluster", "down", "--dir", data);
+    }
+  }
+
   @ParameterizedTest
   @CsvSource({
     "--scale,0,--scale must be",

@@ -25,7 +25,7 @@ public sealed interface HostRequest {
    * The host has shipped and listed all that it has of these runs, which need not wait for it any
    * more. It names them, since it may be committed long after the host has looked.
    *
-   * @param stays runs to come must still wait for it
+   * @param stays it stays on the list, since more parts of the request follow
    */
   record Retire(HostId host, List<String> runs, boolean stays) implements HostRequest {}
 

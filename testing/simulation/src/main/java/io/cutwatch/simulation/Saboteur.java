@@ -48,7 +48,7 @@ final class Saboteur {
             this::slowDisk,
             this::failSyncs,
             this::makeHole,
-            this::killShipper,
+            this::restartShipper,
             this::replaceHost,
             this::moveChecking));
     if (world.ledger.members().size() > 1 || anyDiskMayFail) {
@@ -201,10 +201,18 @@ final class Saboteur {
         });
   }
 
-  private void killShipper() {
+  private void restartShipper() {
     SimulatedHost host = world.pick(world.hosts);
-    host.killShipper();
-    later(host::startShipper);
+    if (random.nextBoolean()) {
+      host.drainShipper();
+    } else {
+      host.killShipper();
+    }
+    later(
+        () -> {
+          host.killShipper();
+          host.startShipper();
+        });
   }
 
   /** A machine with an empty disk takes a host's name, while that host is away or beside it. */

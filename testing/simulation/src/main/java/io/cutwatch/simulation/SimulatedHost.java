@@ -80,17 +80,24 @@ final class SimulatedHost extends OneRunSpools {
   }
 
   private void tick(Dispatcher running) {
-    if (running.isRetired()) {
+    if (running.isDrained()) {
       killShipper();
     } else {
       life.after(running.tick(), () -> tick(running));
     }
   }
 
-  /** As on SIGTERM: the shipper sends what is left, takes its host off the list, and exits. */
+  /** As by `retire`: the shipper sends what is left, takes its host off the list, and exits. */
   void retireIfAllHaveEnded() {
     if (shipper != null && spools.values().stream().allMatch(FakeSpool::hasEnded)) {
       life.execute(shipper::retire);
+    }
+  }
+
+  /** As on SIGTERM: the shipper exits once it has handed everything over, unless it is killed. */
+  void drainShipper() {
+    if (shipper != null) {
+      life.execute(shipper::drain);
     }
   }
 

@@ -1,5 +1,6 @@
 package io.cutwatch.load.rig;
 
+import io.cutwatch.launch.Launcher;
 import io.cutwatch.load.worker.Worker;
 import java.io.File;
 import java.net.URISyntaxException;
@@ -38,8 +39,9 @@ final class Jvm {
 
   static ProcessBuilder sweeper(Path directory) {
     String classPath = System.getProperty("java.class.path");
-    return command(
-        Sweeper.class, classPath, lean(SWEEPER_HEAP_MEBIBYTES), List.of(directory.toString()));
+    List<String> flags = new ArrayList<>(lean(SWEEPER_HEAP_MEBIBYTES));
+    flags.add("-D" + Launcher.SCRIPT + "=" + System.getProperty(Launcher.SCRIPT, ""));
+    return command(Sweeper.class, classPath, flags, List.of(directory.toString()));
   }
 
   /** Only the service and the probe. */

@@ -10,12 +10,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.stream.Stream;
 
 /** A {@link LocalHost}'s shippers, each a process with a spool. They end with the workspace. */
 final class LocalShippers {
-  /** A shipper that leaves a lasting cluster must retire, or later runs would wait for it. */
-  private static final int RETIRE_SECONDS = 15;
-
   private final Workspace workspace;
   private final String firstName = "load-" + UUID.randomUUID().toString().substring(0, 8);
   private final Map<String, ProcessMeter> meters = new LinkedHashMap<>();
@@ -28,16 +26,23 @@ final class LocalShippers {
       throws IOException {
     for (int shipper = 0; shipper < count; shipper++) {
       String name = shipper == 0 ? firstName : firstName + "-" + shipper;
-      List<String> arguments = new ArrayList<>(List.of("ship", "--host", name));
-      arguments.addAll(List.of("--spool", Probes.spoolOf(shipper, firstSpool()).toString()));
-      arguments.addAll(cluster.toArguments());
+      List<String> options = new ArrayList<>(List.of("--host", name));
+      options.addAll(List.of("--spool", Probes.spoolOf(shipper, firstSpool()).toString()));
+      options.addAll(cluster.toArguments());
+      if (clusterLasts) {
+        // Otherwise later runs would wait for it.
+        workspace.runAtTheEnd(words("retire", options));
+      }
       ProcessBuilder command =
-          Launcher.command(arguments.toArray(String[]::new)).redirectOutput(Redirect.DISCARD);
+          Launcher.command(words("ship", options)).redirectOutput(Redirect.DISCARD);
       ProcessMeter meter = new ProcessMeter();
-      meter.follow(
-          workspace.start(command, name + ".log", clusterLasts ? RETIRE_SECONDS : 0).toHandle());
+      meter.follow(workspace.start(command, name + ".log").toHandle());
       meters.put(name, meter);
     }
+  }
+
+  private static String[] words(String command, List<String> options) {
+    return Stream.concat(Stream.of(command), options.stream()).toArray(String[]::new);
   }
 
   Path firstSpool() {

@@ -51,7 +51,7 @@ public final class Rig implements AutoCloseable {
       throws IOException, InterruptedException {
     LocalCluster nodes = LocalCluster.start(workspace.resolve("cluster"), count);
     for (int node = 0; node < count; node++) {
-      workspace.adopt(nodes.pid(node), 0);
+      workspace.adopt(nodes.pid(node));
     }
     var access = new ClusterAccess(nodes.addresses(), Launcher.inheritedCredential());
     Rig rig = new Rig(workspace, access, nodes);

@@ -52,7 +52,7 @@ public final class Saboteur {
         Directories.deleteTree(cluster.dataDirectory(node));
       }
       cluster.startNode(node);
-      workspace.adopt(cluster.pid(node), 0);
+      workspace.adopt(cluster.pid(node));
     }
     cluster.awaitReady();
     awaitCopies(fault, node);

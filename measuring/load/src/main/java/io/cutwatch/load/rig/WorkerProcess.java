@@ -37,7 +37,7 @@ final class WorkerProcess {
     this.workspace = workspace;
     this.workload = workload;
     this.members = members;
-    process = workspace.start(command, LOG, 0);
+    process = workspace.start(command, LOG);
   }
 
   boolean holds(int member) {

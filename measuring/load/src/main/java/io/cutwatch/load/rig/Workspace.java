@@ -1,13 +1,16 @@
 package io.cutwatch.load.rig;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 
 import io.cutwatch.model.BadInputException;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.lang.ProcessBuilder.Redirect;
+import java.net.URLEncoder;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.Stream;
 
 /**
  * A temporary directory and the child processes that use it. None of them outlives this JVM, even
@@ -41,9 +44,9 @@ public final class Workspace implements AutoCloseable {
   }
 
   /** Starts a process whose standard error goes to a log. */
-  Process start(ProcessBuilder command, String log, int graceSeconds) throws IOException {
+  Process start(ProcessBuilder command, String log) throws IOException {
     Process process = command.redirectError(Redirect.appendTo(resolve(log).toFile())).start();
-    adopt(process.pid(), graceSeconds);
+    adopt(process.pid());
     if (toSweeper.checkError()) {
       process.destroyForcibly();
       throw new IOException("cleaning up has begun");
@@ -51,9 +54,18 @@ public final class Workspace implements AutoCloseable {
     return process;
   }
 
-  /** With no seconds of grace the process will be killed outright. */
-  void adopt(long pid, int graceSeconds) {
-    toSweeper.println(pid + " " + graceSeconds);
+  /** The process will be killed. */
+  void adopt(long pid) {
+    toSweeper.println(pid);
+  }
+
+  /**
+   * This {@code cutwatch} command will run once the processes are dead, before the directory is
+   * deleted.
+   */
+  void runAtTheEnd(String... command) {
+    toSweeper.println(
+        Stream.of(command).map(word -> URLEncoder.encode(word, UTF_8)).collect(joining(" ")));
   }
 
   String tailOf(String log) throws IOException {

@@ -38,7 +38,7 @@ class RigTest {
   void closingAWorkspaceEndsItsChildrenAndDeletesItsData() throws IOException {
     Process child;
     try (Workspace workspace = new Workspace(directory)) {
-      child = workspace.start(new ProcessBuilder("sleep", "600"), "log", 0);
+      child = workspace.start(new ProcessBuilder("sleep", "600"), "log");
     }
     assertThat(child.onExit().join().exitValue()).isNotZero();
     assertThat(directory).isEmptyDirectory();

@@ -6,46 +6,38 @@ import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
 
 /**
- * Takes a host out of runs. That vouches for its spools as a list does, so it goes only by a fresh
- * look at them, under a view that a majority has just confirmed.
+ * Brings a shipper to an orderly end. A drain hands over what there is, and leaves the host in its
+ * runs. A retirement also takes it out of them, which vouches for its spools as a list does. Both
+ * go only by a fresh look at the spools, under a view that a majority has just confirmed.
  */
-final class Retirement {
-  private enum Goal {
+final class Departure {
+  /** Each includes those before it. */
+  enum Goal {
     STAY,
-    RETIRE,
-    LEAVE_SHIPPED_RUNS
+    DRAIN,
+    RETIRE
   }
 
   private final Dispatcher dispatcher;
   private final RunIntake intake;
   private Goal goal = Goal.STAY;
+  private Goal reached = Goal.STAY;
   private final Set<String> runsLeft = new HashSet<>();
   private boolean offTheList;
-  private boolean retired;
-  private boolean left;
 
-  Retirement(Dispatcher dispatcher, RunIntake intake) {
+  Departure(Dispatcher dispatcher, RunIntake intake) {
     this.dispatcher = dispatcher;
     this.intake = intake;
   }
 
-  void retire() {
-    goal = Goal.RETIRE;
+  void aimAt(Goal wanted) {
+    goal = wanted.compareTo(goal) > 0 ? wanted : goal;
   }
 
-  void leaveShippedRuns() {
-    goal = Goal.LEAVE_SHIPPED_RUNS;
-  }
-
-  boolean isRetired() {
-    return retired;
-  }
-
-  boolean hasLeft() {
-    return left || retired;
+  boolean hasReached(Goal wanted) {
+    return reached.compareTo(wanted) >= 0;
   }
 
   /** Forgets what the cluster has agreed to. */
@@ -57,44 +49,43 @@ final class Retirement {
 
   void advance(boolean confirmed) {
     ClusterView view = dispatcher.views.current();
-    if (goal == Goal.STAY || hasLeft() || view == null || !isQuiet()) {
+    if (hasReached(goal) || view == null || !isQuiet()) {
       return;
     }
     intake.look(view, confirmed ? RunIntake.Depth.CONFIRMED : RunIntake.Depth.FRESH);
     Set<String> shipped = new HashSet<>(intake.absentRuns(view));
     boolean all = intake.coversEverything();
     for (RunShipping run : intake.runs()) {
-      if (isShipped(run)) {
-        shipped.add(run.name);
-      } else {
-        all = false;
-      }
+      all &= isShipped(run);
+      shipped.add(run.name);
     }
     if (!all && offTheList) {
       startOver(); // A process started while the request was on its way.
-    } else if ((all || goal == Goal.LEAVE_SHIPPED_RUNS)
-        && dispatcher.registration.isRootIntact()
-        && isQuiet()) {
-      if (confirmed) {
-        leave(mayWait(view).filter(shipped::contains).toList(), all);
-      } else {
+    } else if (all && dispatcher.registration.isRootIntact() && isQuiet()) {
+      if (!confirmed) {
         dispatcher.views.confirm();
+      } else if (goal == Goal.DRAIN) {
+        reached = Goal.DRAIN;
+      } else {
+        retire(
+            view.runs().stream()
+                .filter(this::mayWait)
+                .map(ClusterView.Run::name)
+                .filter(shipped::contains)
+                .toList());
       }
     }
   }
 
   /** Runs may start until the host is off the list, so it then looks once more. */
-  private void leave(List<String> runs, boolean all) {
-    if (!all) {
-      dispatcher.registration.retire(runs, true, () -> left = true);
-    } else if (offTheList && runsLeft.containsAll(runs)) {
-      retired = true;
+  private void retire(List<String> runs) {
+    if (offTheList && runsLeft.containsAll(runs)) {
+      reached = Goal.RETIRE;
     } else {
       dispatcher.registration.retire(
           runs,
-          false,
           () -> {
-            retired = offTheList;
+            reached = offTheList ? Goal.RETIRE : reached;
             offTheList = true;
             runsLeft.addAll(runs);
             advance(false);
@@ -102,10 +93,8 @@ final class Retirement {
     }
   }
 
-  private Stream<String> mayWait(ClusterView view) {
-    return view.runs().stream()
-        .filter(run -> run.state() == RunState.RUNNING || dispatcher.registration.mayListFor(run))
-        .map(ClusterView.Run::name);
+  private boolean mayWait(ClusterView.Run run) {
+    return run.state() == RunState.RUNNING || dispatcher.registration.mayListFor(run);
   }
 
   private boolean isQuiet() {
@@ -114,7 +103,7 @@ final class Retirement {
 
   private boolean isShipped(RunShipping run) {
     try {
-      return run.prepareToRetire();
+      return run.handOver(goal == Goal.RETIRE);
     } catch (IOException e) {
       dispatcher.noteTrouble(e);
       return false;
