@@ -322,14 +322,28 @@ final class Promises {
     List<List<Store>> partial =
         stores.stream().filter(set -> !anyServes(set, spool, start(spool), end)).toList();
     int whole = stores.size() - partial.size();
+    // Asking a store that has nothing for each byte took a quarter of the simulation's time.
+    List<List<Store>> asked =
+        partial.stream()
+            .map(set -> set.stream().filter(store -> hasTheRun(store, spool, end)).toList())
+            .toList();
     return whole
         + (whole >= Placement.PROMPT_COPIES
             ? 0
             : LongStream.range(start(spool), end)
-                .map(
-                    at -> partial.stream().filter(set -> anyServes(set, spool, at, at + 1)).count())
+                .map(at -> asked.stream().filter(set -> anyServes(set, spool, at, at + 1)).count())
                 .min()
                 .orElse(Placement.COPIES));
+  }
+
+  /** A read of no bytes fails only if the run is not there, or is trimmed beyond that place. */
+  private static boolean hasTheRun(Store store, FakeSpool spool, long at) {
+    try {
+      store.read(World.RUN, spool.history.id(), at, new byte[0], 0);
+      return true;
+    } catch (UncheckedIOException lacking) {
+      return false;
+    }
   }
 
   private boolean anyServes(List<Store> stores, FakeSpool spool, long from, long to) {

@@ -96,7 +96,10 @@ class DamageTest {
   /** The scenario must be {@link Timed}. */
   static void survives(Scenario scenario, StampKind kind, RandomFaults faults, long seed) {
     try {
-      new Trial(scenario, kind, faults).run(seed);
+      var recording = new Recording(scenario, kind, faults);
+      for (LostHost lostHost : LostHost.casesOf(scenario, recording)) {
+        new Trial(scenario, kind, faults, recording, lostHost).run(seed);
+      }
     } catch (AssertionError | RuntimeException e) {
       throw new AssertionError("faults:" + faults.in(scenario), e);
     }
@@ -106,6 +109,7 @@ class DamageTest {
     private final Scenario scenario;
     private final StampKind kind;
     private final Recording recording;
+    private final LostHost lostHost;
     private final Judge judge;
     private final Set<List<Object>> found = new HashSet<>();
     private final boolean onlyLate;
@@ -116,10 +120,16 @@ class DamageTest {
 
     private final Map<String, List<Gap>> gapsOfFirstShare = new HashMap<>();
 
-    Trial(Scenario scenario, StampKind kind, RandomFaults faults) {
+    Trial(
+        Scenario scenario,
+        StampKind kind,
+        RandomFaults faults,
+        Recording recording,
+        LostHost lostHost) {
       this.scenario = scenario;
       this.kind = kind;
-      recording = new Recording(scenario, kind, faults);
+      this.recording = recording;
+      this.lostHost = lostHost;
       judge = new Judge(scenario);
       onlyLate = faults.kinds().equals(LATENESS);
     }
@@ -152,7 +162,7 @@ class DamageTest {
       facts.subList(early, facts.size()).forEach(host::tell);
       host.settle();
       anythingLost = true;
-      host.tell(Runs.abandoned(recording));
+      host.tell(lostHost.abandoned(recording));
       host.settle();
       requireUntouchedMatches(true);
       scenario
@@ -224,7 +234,7 @@ class DamageTest {
           && UnheardLives.needsOthersAlive(scenario, watch, match)) {
         return false;
       }
-      if (UnheardLives.mayBeOnALostHost(match, recording)) {
+      if (lostHost.excuses(match)) {
         return false;
       }
       // Vector stamps need no other process's history.

@@ -134,12 +134,15 @@ class DoubtsTest {
           int oneStepIn = scenario.steps().size() / 2 + 1;
           Faults faults = new RandomFaults(seed, EnumSet.allOf(Faults.Fault.class), oneStepIn);
           var trial = new Trial(scenario, kind, seed, faults);
-          if (seed % 2 == 0) {
-            trial.play(Runs.verifying(scenario, trial.recording));
-          } else {
-            trial.trim();
+          for (LostHost lostHost : LostHost.casesOf(scenario, trial.recording)) {
+            trial.beginWith(lostHost);
+            if (seed % 2 == 0) {
+              trial.play(Runs.verifying(scenario, trial.recording));
+            } else {
+              trial.trim();
+            }
+            scenario.watches().forEach(watch -> requireOverlaps(trial, watch));
           }
-          scenario.watches().forEach(watch -> requireOverlaps(trial, watch));
         });
     assertThat(afterADoubt.sum()).isGreaterThan(100);
   }
@@ -159,7 +162,7 @@ class DoubtsTest {
         .filteredOn(match -> whole.containsAll(match.cut().keySet()))
         // With a host lost, a process that had exited with its flag up may have restarted unseen.
         .filteredOn(match -> !hostLost || Doubts.overlapMicros(match) > 0)
-        .filteredOn(match -> !UnheardLives.mayBeOnALostHost(match, trial.recording))
+        .filteredOn(match -> !trial.lostHost.excuses(match))
         .allMatch(match -> found.contains(match.instance()));
   }
 
@@ -293,6 +296,7 @@ class DoubtsTest {
     final Recording recording;
     final Scenario mostOrdered;
     final Scenario leastOrdered;
+    LostHost lostHost = LostHost.HARMLESS;
     private final Faults faults;
     private final Random random;
     private final Map<List<String>, Detection> firsts = new HashMap<>();
@@ -321,6 +325,12 @@ class DoubtsTest {
       return faults.before(step).contains(Faults.Fault.BAD_STAMP);
     }
 
+    void beginWith(LostHost next) {
+      lostHost = next;
+      firsts.clear();
+      conclusions.clear();
+    }
+
     void play(Consumer<Detection> verifying) {
       int shares = random.nextInt(4) == 0 ? 2 : 1;
       for (int share = 0; share < shares; share++) {
@@ -328,7 +338,7 @@ class DoubtsTest {
             new Host(
                 random, recording, new Host.Share(share, shares), verifying.andThen(this::add));
         host.play(Judge.watches(scenario), Runs.facts(recording));
-        host.tell(Runs.abandoned(recording));
+        host.tell(lostHost.abandoned(recording));
         host.settle();
         scenario.watches().forEach(watch -> conclusions.add(host.conclusion(watch.name())));
       }
@@ -345,7 +355,7 @@ class DoubtsTest {
       host.tell(new RunFacts(1, Runs.roster(recording), false, List.of(), List.of(), losses));
       Judge.watches(scenario).forEach(host::addWatch);
       host.play(0, scenario.steps().size(), ROUNDS);
-      host.finish(Runs.abandoned(recording));
+      host.finish(lostHost.abandoned(recording));
       scenario.watches().forEach(watch -> conclusions.addAll(host.conclusions(watch.name())));
     }
 

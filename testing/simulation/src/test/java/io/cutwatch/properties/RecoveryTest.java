@@ -39,7 +39,12 @@ class RecoveryTest {
           EnumSet.allOf(Fault.class));
 
   private interface Play {
-    void play(Recovery run, Recording recording, long seed, Consumer<Detection> detections);
+    void play(
+        Recovery run,
+        Recording recording,
+        RunFacts abandoned,
+        long seed,
+        Consumer<Detection> detections);
   }
 
   private final LongAdder dueAfterBothFaults = new LongAdder();
@@ -50,12 +55,12 @@ class RecoveryTest {
     check(
         kind,
         UnaryOperator.identity(),
-        (run, recording, seed, detections) -> {
+        (run, recording, abandoned, seed, detections) -> {
           Consumer<Detection> verifying = Runs.verifying(run.scenario(), recording);
           var share = new Host.Share(0, 1);
           var host = new Host(Seeds.random(seed), recording, share, detections.andThen(verifying));
           host.play(Judge.watches(run.scenario()), Runs.facts(recording));
-          host.tell(Runs.abandoned(recording));
+          host.tell(abandoned);
           host.settle();
         });
   }
@@ -66,7 +71,7 @@ class RecoveryTest {
     check(
         kind,
         Faults::inALiveRun,
-        (run, recording, seed, detections) -> {
+        (run, recording, abandoned, seed, detections) -> {
           Scenario scenario = run.scenario();
           List<Verifier.Claim> claims = new ArrayList<>();
           Consumer<Detection> claiming =
@@ -78,7 +83,7 @@ class RecoveryTest {
           host.tell(new RunFacts(1, Runs.roster(recording), false, List.of(), List.of(), losses));
           Judge.watches(scenario).forEach(host::addWatch);
           host.play(0, scenario.steps().size(), 12);
-          host.finish(Runs.abandoned(recording));
+          host.finish(abandoned);
           assertThat(host.verifier().verify(claims))
               .filteredOn(result -> result.outcome() != Verification.Outcome.VERIFIED)
               .allMatch(result -> result.outcome() == Verification.Outcome.UNPROVEN)
@@ -95,19 +100,27 @@ class RecoveryTest {
             Set<Fault> mix = MIXES.get((int) (seed % MIXES.size()));
             var faults = new RandomFaults(seed, mix, shape.steps() / 8);
             var run = new Recovery(scenario, faults);
-            findsAllThatIsDue(
-                run, new Recording(run.scenario(), kind, setting.apply(run)), seed, play);
+            var recording = new Recording(run.scenario(), kind, setting.apply(run));
+            // Only a live run can have processes that it does not know of.
+            for (LostHost lostHost :
+                recording.isLive()
+                    ? LostHost.casesOf(run.scenario(), recording)
+                    : List.of(LostHost.HARMLESS)) {
+              findsAllThatIsDue(run, recording, lostHost, seed, play);
+            }
           });
     }
     assertThat(dueAfterBothFaults.sum()).isGreaterThan(100);
   }
 
-  private void findsAllThatIsDue(Recovery run, Recording recording, long seed, Play play) {
+  private void findsAllThatIsDue(
+      Recovery run, Recording recording, LostHost lostHost, long seed, Play play) {
     var judge = new Judge(run.scenario());
     Set<List<Object>> found = new HashSet<>();
     play.play(
         run,
         recording,
+        lostHost.abandoned(recording),
         seed,
         detection -> {
           Answer answer = judge.answer(detection.watch());
@@ -122,11 +135,9 @@ class RecoveryTest {
             (watch, matches) -> {
               assertThat(matches)
                   .as("matches of %s in%n%s", watch, run)
-                  .filteredOn(
-                      match ->
-                          !(recording.isLive() && UnheardLives.mayBeOnALostHost(match, recording)))
+                  .filteredOn(match -> !lostHost.excuses(match))
                   .allMatch(match -> found.contains(List.of(watch, match.instance())));
-              if (run.hasDamageAndLoss()) {
+              if (run.hasDamageAndLoss() && lostHost != LostHost.ACCOUNTED_FOR) {
                 dueAfterBothFaults.add(matches.stream().filter(m -> m.cut().size() > 1).count());
               }
             });

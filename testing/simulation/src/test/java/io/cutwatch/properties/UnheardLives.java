@@ -24,11 +24,6 @@ final class UnheardLives {
     return match.cut().values().stream().anyMatch(UnheardLives::holdsWhileDown);
   }
 
-  /** Whether such a life may have run on a host of which nothing arrived, so none can tell. */
-  static boolean mayBeOnALostHost(Match match, Recording recording) {
-    return mayChange(match) && recording.histories().stream().anyMatch(Runs::isOnLostHost);
-  }
-
   /** Whether all of the cut may be down, and no life in it lasts through the time that counts. */
   static boolean needsOthersAlive(Scenario scenario, Watch watch, Match match) {
     List<Interval> cut = List.copyOf(match.cut().values());
