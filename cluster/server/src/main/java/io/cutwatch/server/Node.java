@@ -83,7 +83,7 @@ public final class Node implements AutoCloseable {
   private final AtomicBoolean serving = new AtomicBoolean();
   private boolean entered;
 
-  private Node(NodeConfig config, Resources resources) {
+  private Node(NodeConfig config, Duration absentAfter, Resources resources) {
     this.config = config;
     this.resources = resources;
     Address self = config.self();
@@ -152,8 +152,7 @@ public final class Node implements AutoCloseable {
     var recorder = resources.add(new LengthRecorder(self.toString(), ledger, store.account()));
     var verifier = resources.add(new CopyVerifier(self.toString(), ledger, store.account()));
     var absences =
-        resources.add(
-            new AbsenceMarker(self.toString(), ledger, store.account(), AbsenceMarker.PATIENCE));
+        resources.add(new AbsenceMarker(self.toString(), ledger, store.account(), absentAfter));
     handover =
         List.of(
             scheduler.wakerOf("lengths", recorder),
@@ -202,7 +201,11 @@ public final class Node implements AutoCloseable {
 
   /** Returns once the node listens. It serves requests once it has caught up with its cluster. */
   public static Node start(NodeConfig config) {
-    Node node = Resources.build(resources -> new Node(config, resources));
+    return start(config, AbsenceMarker.PATIENCE);
+  }
+
+  static Node start(NodeConfig config, Duration absentAfter) {
+    Node node = Resources.build(resources -> new Node(config, absentAfter, resources));
     Daemons.start("node", node::run);
     return node;
   }

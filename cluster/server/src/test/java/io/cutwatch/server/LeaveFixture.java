@@ -72,10 +72,13 @@ abstract class LeaveFixture {
     List<StoredHistory> confirmed = confirmAHistory(cluster, finished);
     cluster.stopShipper();
     if (disk == Disk.FLIPPED_SEGMENT || disk == Disk.FLIPPED_TRAILER) {
-      emptyTheLog(cluster, 1);
+      stopOnceFiled(cluster, 1, confirmed.get(0));
+      cluster.stop(0);
+      deleteLogs(store);
+    } else {
+      cluster.stop(0);
+      cluster.stop(1);
     }
-    cluster.stop(0);
-    cluster.stop(1);
     if (disk == Disk.FLIPPED_ENDS) {
       for (Path log : files(store, "pages-.*")) {
         cutAfterItsHistory(log);
@@ -92,6 +95,11 @@ abstract class LeaveFixture {
     }
     if (disk == Disk.SET_BACK) {
       HostFixture.copy(root.resolve("backup"), store);
+    }
+    if (disk != Disk.KEPT && disk != Disk.REPLACED) {
+      assertThat(StoppedStore.hasAllOf(copyOf(store), RUN, confirmed.get(0)))
+          .as("the set-up has left the whole history on the disk")
+          .isFalse();
     }
     cluster.start(1, Start.RESTART);
     restart(cluster, 2);
@@ -114,18 +122,44 @@ abstract class LeaveFixture {
     return cluster.client.histories(RUN);
   }
 
-  /** A start files the pages that are confirmed again within its first second. */
-  private static void emptyTheLog(TestCluster cluster, int node) {
+  /**
+   * Leaves the node stopped, with all of the history in segments. A start files the pages that are
+   * confirmed again within its first second. Its log may still have them too.
+   */
+  private void stopOnceFiled(TestCluster cluster, int node, StoredHistory history) {
     eventually(
-        "it has a segment",
+        "its segments have the history",
         () -> {
-          Threads.sleep(Duration.ofSeconds(2));
           cluster.stop(node);
-          boolean filed =
-              !files(cluster.directory(node).resolve("store"), "segment-[-0-9]*").isEmpty();
+          if (isInSegments(cluster.directory(node).resolve("store"), history)) {
+            return true;
+          }
           restart(cluster, node);
-          return filed;
+          Threads.sleep(Duration.ofSeconds(2));
+          return false;
         });
+  }
+
+  private boolean isInSegments(Path store, StoredHistory history) {
+    try {
+      Path copy = copyOf(store);
+      deleteLogs(copy);
+      return StoppedStore.hasAllOf(copy, RUN, history);
+    } catch (IOException | InterruptedException e) {
+      throw new AssertionError(e);
+    }
+  }
+
+  private Path copyOf(Path store) throws IOException, InterruptedException {
+    Path copy = Files.createTempDirectory(root, "copy").resolve("store");
+    HostFixture.copy(store, copy);
+    return copy;
+  }
+
+  private static void deleteLogs(Path store) throws IOException {
+    for (Path log : files(store, "pages-.*")) {
+      Files.delete(log);
+    }
   }
 
   private static List<Path> files(Path store, String pattern) {

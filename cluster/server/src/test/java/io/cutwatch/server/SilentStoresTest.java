@@ -10,7 +10,6 @@ import io.cutwatch.api.Status;
 import io.cutwatch.api.StoredHistory;
 import io.cutwatch.model.HistoryIds;
 import io.cutwatch.model.WatchSpec;
-import io.cutwatch.node.handover.AbsenceMarker;
 import io.cutwatch.node.peers.RemotePeer;
 import io.cutwatch.os.Directories;
 import io.cutwatch.os.OwnerOnly;
@@ -21,6 +20,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -103,12 +103,13 @@ class SilentStoresTest {
 
   @Test
   void theCopiesOfNodesThatStayDeadAreMadeAgain() throws Exception {
-    begin(TestCluster.inZones(root, 7, 0));
+    Duration patience = Duration.ofSeconds(12);
+    begin(TestCluster.withPatience(root, 7, patience));
     List<String> first = group().holders();
     first.subList(0, 2).forEach(holder -> cluster.stop(node(holder)));
     plant();
 
-    Thread.sleep(AbsenceMarker.PATIENCE.toMillis());
+    Thread.sleep(patience.toMillis());
     eventually("both are absent", () -> placement().absent().containsAll(first.subList(0, 2)));
     assertThat(group().holders()).hasSize(3).doesNotContainAnyElementsOf(first.subList(0, 2));
     awaitAllCopies();

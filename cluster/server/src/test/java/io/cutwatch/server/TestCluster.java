@@ -11,6 +11,7 @@ import io.cutwatch.launch.FreePorts;
 import io.cutwatch.ledger.Command;
 import io.cutwatch.ledger.Member;
 import io.cutwatch.ledger.Run;
+import io.cutwatch.node.handover.AbsenceMarker;
 import io.cutwatch.os.Directories;
 import io.cutwatch.probe.Probe;
 import io.cutwatch.probe.spool.Spool;
@@ -24,6 +25,7 @@ import io.cutwatch.wire.Credential;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -41,6 +43,7 @@ public final class TestCluster implements AutoCloseable {
   private final List<Address> spare;
   private final @Nullable Path viewers;
   private final Path root;
+  private final Duration absentAfter;
   private final @Nullable Credential credential;
   private final Map<Integer, Node> nodes = new ConcurrentHashMap<>();
   private @Nullable Shipper shipper;
@@ -51,11 +54,17 @@ public final class TestCluster implements AutoCloseable {
 
   /** With {@code viewers}, each node also serves them, on {@link #viewersPort}. */
   TestCluster(Path root, int size, @Nullable Credential credential, @Nullable Path viewers) {
-    this(root, size, credential, viewers, 0);
+    this(root, size, credential, viewers, 0, AbsenceMarker.PATIENCE);
   }
 
   private TestCluster(
-      Path root, int size, @Nullable Credential credential, @Nullable Path viewers, int zones) {
+      Path root,
+      int size,
+      @Nullable Credential credential,
+      @Nullable Path viewers,
+      int zones,
+      Duration absentAfter) {
+    this.absentAfter = absentAfter;
     this.zones = zones;
     this.root = root;
     this.credential = credential;
@@ -71,7 +80,12 @@ public final class TestCluster implements AutoCloseable {
 
   /** The nodes are dealt out over so many zones. */
   static TestCluster inZones(Path root, int size, int zones) {
-    return new TestCluster(root, size, null, null, zones);
+    return new TestCluster(root, size, null, null, zones, AbsenceMarker.PATIENCE);
+  }
+
+  /** A node that is silent for so long has its copies made again elsewhere. */
+  static TestCluster withPatience(Path root, int size, Duration absentAfter) {
+    return new TestCluster(root, size, null, null, 0, absentAfter);
   }
 
   int viewersPort(int node) {
@@ -88,7 +102,8 @@ public final class TestCluster implements AutoCloseable {
     Node started =
         Node.start(
             new NodeConfig(self, self, directory(node), start, addresses, credential, access)
-                .inZone(zones == 0 ? null : "zone-" + node % zones));
+                .inZone(zones == 0 ? null : "zone-" + node % zones),
+            absentAfter);
     nodes.put(node, started);
     return started;
   }
