@@ -36,7 +36,7 @@ def parse() -> argparse.Namespace:
 
 
 def find_tests(arguments: argparse.Namespace, cores: int, out: Path) -> list[plans.TestClass]:
-    options = EVERYTHING if arguments.all else ["-Dtest.excluded=root"] if arguments.names else []
+    options = EVERYTHING if arguments.all else ["-Dtest.excluded=root"] if arguments.names or arguments.changed else []
     options = options + [f"-D{each}" for each in arguments.properties]
     classes = plans.build(selection.modules_named(arguments.names), options, arguments.clean, arguments.offline, out)
     if arguments.changed:

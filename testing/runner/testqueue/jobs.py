@@ -90,7 +90,7 @@ def parts(whole: TestClass, cost: Cost) -> list[Job]:
             whole.name + (f" ({part + 1} of {count})" if count > 1 else ""),
             cost.seconds / count,
             cores_for(cost),
-            [TestClass(whole.plan, whole.qualified, whole.tests[part::count])],
+            [whole.only(whole.tests[part::count])],
         )
         for part in range(count)
     ]

@@ -5,7 +5,8 @@ import re
 import subprocess
 import sys
 from collections import Counter
-from dataclasses import dataclass
+from collections.abc import Iterable
+from dataclasses import dataclass, field
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[3]
@@ -35,6 +36,10 @@ class TestClass:
     plan: Plan
     qualified: str
     tests: list[str]  # JUnit's unique ids
+    slow: set[str] = field(default_factory=set)
+
+    def only(self, tests: Iterable[str]) -> "TestClass":
+        return TestClass(self.plan, self.qualified, list(tests), self.slow)
 
     @property
     def simple(self) -> str:
@@ -47,7 +52,7 @@ class TestClass:
 
 
 def class_of(test: str) -> str:
-    found = re.search(r"\[class:([^\]]+)\]", test)
+    found = re.search(r"\[class(?:-template)?:([^\]]+)\]", test)
     return found[1] if found else ""
 
 
@@ -92,7 +97,11 @@ def read(plans: Path) -> list[TestClass]:
         executions[module] += 1
         plan = Plan(directory, module, executions[module])
         by_name: dict[str, TestClass] = {}
-        for test in dict.fromkeys(plan.read("tests").splitlines()):
-            by_name.setdefault(class_of(test), TestClass(plan, class_of(test), [])).tests.append(test)
+        for line in dict.fromkeys(plan.read("tests").splitlines()):
+            test, *tags = line.split("\t")
+            owner = by_name.setdefault(class_of(test), TestClass(plan, class_of(test), []))
+            owner.tests.append(test)
+            if "slow" in tags:
+                owner.slow.add(test)
         classes += by_name.values()
     return classes

@@ -49,7 +49,7 @@ class Report:
             self.count(ending, result)
         self.measure(ending, results)
         # A container that did not succeed accounts for the tests in it.
-        ended = {each.test for each in results}
+        ended = {re.sub(r"/\[class-template-invocation:#\d+\]", "", each.test) for each in results}
         given_up = tuple(each.test + "/" for each in results if each.status != "SUCCESSFUL")
         missing = [test for test in job.tests if test not in ended and not test.startswith(given_up)]
         if ending.status != 0 or missing:
@@ -78,8 +78,9 @@ class Report:
     def measure(self, ending: Ending, results: list[Result]) -> None:
         job = ending.job
         seconds = {job.name: ending.seconds} if not job.classes else {}
-        for each in job.classes:
-            own = (result for result in results if result.test.endswith(f"[class:{each.qualified}]"))
+        # The classes of a seeded job share its threads, so they have no time of their own.
+        for each in job.classes if job.cores else []:
+            own = (result for result in results if result.test.endswith(f":{each.qualified}]"))
             seconds[each.name] = sum(int(result.millis) for result in own) / 1000
         for name, taken in seconds.items():
             self.seconds[name] += taken

@@ -12,6 +12,8 @@ from .report import method_of
 
 # With the build, that stays under three minutes.
 CHANGED_SECONDS = 110
+# A new class, or the quick tests of a seeded one.
+UNRECORDED = Cost(12, 1)
 
 
 def git(*arguments: str) -> list[str]:
@@ -40,10 +42,7 @@ def named(classes: list[TestClass], names: list[str]) -> list[TestClass]:
     unused = set(names).difference(*(names_of(each, test) for each in classes for test in each.tests))
     if unused:
         sys.exit(f"testing/run: {', '.join(sorted(unused))} names no test. Those that need root run only with --all.")
-    picked = (
-        TestClass(each.plan, each.qualified, [test for test in each.tests if names_of(each, test) & set(names)])
-        for each in classes
-    )
+    picked = (each.only(test for test in each.tests if names_of(each, test) & set(names)) for each in classes)
     return [each for each in picked if each.tests]
 
 
@@ -68,18 +67,17 @@ def nearest(classes: list[TestClass], files: list[str], costs: dict[str, Cost], 
         return 2 if each.plan.module in modules else 3
 
     def cost(each: TestClass) -> Cost:
-        recorded = costs.get(each.name, Cost(10, 1))
-        if each.plan.module != SEEDED_MODULE:
-            return recorded
-        # Seeds take all cores, and were recorded with --all, which plays four times as many or more.
-        return Cost(recorded.seconds * recorded.busy_cores / 4 / cores, cores)
+        return costs.get(each.name, UNRECORDED)
 
     reached = [(far, each) for each in classes if (far := distance(each)) is not None]
-    picked, core_seconds = [], 0.0
+    picked, room = [], CHANGED_SECONDS * cores * 0.8
     for far, each in sorted(reached, key=lambda pair: (pair[0], cost(pair[1]).seconds)):
-        needed = cost(each).seconds * (cores if each.plan.module == SEEDED_MODULE else cores_for(cost(each)))
-        if far == 0 or (cost(each).seconds < CHANGED_SECONDS and core_seconds + needed < CHANGED_SECONDS * cores * 0.8):
+        if each.plan.module == SEEDED_MODULE and far > 0:
+            each = each.only(test for test in each.tests if test not in each.slow)
+        core_seconds = cost(each).seconds * cores_for(cost(each)) if each.tests else 0
+        if far == 0 or (cost(each).seconds < CHANGED_SECONDS and core_seconds < room):
             picked.append(each)
-            core_seconds += needed
+            room -= core_seconds
+    picked = [each for each in picked if each.tests]
     print(f"The change can reach {len(reached)} classes. Running the nearest {len(picked)}.")
     return picked

@@ -2,6 +2,7 @@ package io.cutwatch.runner;
 
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
+import static java.util.stream.Collectors.joining;
 
 import java.io.File;
 import java.io.IOException;
@@ -48,7 +49,8 @@ public final class Planner implements PostDiscoveryFilter, LauncherDiscoveryList
         if (plan == null) {
           plan = writeSetUp(Path.of(PLANS));
         }
-        Files.writeString(plan.resolve("tests"), test.getUniqueId() + "\n", CREATE, APPEND);
+        String tags = test.getTags().stream().map(tag -> "\t" + tag.getName()).collect(joining());
+        Files.writeString(plan.resolve("tests"), test.getUniqueId() + tags + "\n", CREATE, APPEND);
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
