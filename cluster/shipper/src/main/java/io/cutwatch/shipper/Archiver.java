@@ -30,7 +30,7 @@ final class Archiver {
 
   /** Has the ledger list a batch, if there are twice as many as it keeps. Call it now and then. */
   void review() {
-    if (listing || !listed.isEmpty()) {
+    if (listing || !listed.isEmpty() || run.shipments().size() <= 2 * endedKept) {
       return;
     }
     List<Shipment> ended = run.shipments().stream().filter(Shipment::isArchivable).toList();

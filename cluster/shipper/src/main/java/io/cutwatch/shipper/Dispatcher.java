@@ -37,16 +37,6 @@ public final class Dispatcher {
       int windowBytes,
       int endedKept) {}
 
-  private interface SpoolWork {
-    void run() throws IOException;
-  }
-
-  private static final long IDLE_TICK_MILLIS = 50;
-  private static final long UPKEEP_MILLIS = 100;
-
-  /** The longest time between calls while somebody waits for more than the next page. */
-  private static final long HURRIED_MILLIS = 10;
-
   private static final long REPORT_MILLIS = 1_000;
   private static final long MIN_PROCESS_CHECK_MILLIS = 100;
   private static final int PROCESS_CHECKS_PER_MILLI = 4;
@@ -60,7 +50,7 @@ public final class Dispatcher {
   final Streams streams;
   final ClockWatch clockWatch;
 
-  private final long tickMillis;
+  private final Timetable timetable;
   private final Spools spools;
   private final Warnings warnings;
   private final Warnings spoolTrouble;
@@ -74,17 +64,13 @@ public final class Dispatcher {
   private boolean routed;
   private boolean viewHandled;
   private boolean stopping;
+  private boolean hasShipped;
 
   /**
    * A majority has confirmed the view since the host registered. Any leave is then in that view, or
    * waits for this host. Until then the stores may be ones that have left, and do not know it.
    */
   private boolean mayShip;
-
-  private long lagMicros;
-  private long lastTickAtMillis;
-  private long lastLazyTurn;
-  private long upkeepAtMillis;
 
   private long reportAtMillis;
   private long processCheckAtMillis;
@@ -97,10 +83,10 @@ public final class Dispatcher {
       @Nullable String onlyRun,
       DelayBudget budget,
       Environment world) {
-    tickMillis = budget.tickMillis();
     this.host = host;
     this.project = project;
     clock = world.clock();
+    timetable = new Timetable(clock, budget);
     spools = world.spools();
     spoolTrouble = new Warnings(clock);
     requests = new Requests(clock, Requests.Lane.CHANGES);
@@ -125,33 +111,25 @@ public final class Dispatcher {
   }
 
   /**
-   * Sends each store one frame, or more if it is behind, and does whatever else is due. Ticks fall
-   * on round times of a store's clock, so that stores and checkers get those of all hosts together.
+   * Sends each store one frame, or more if it is behind, and does whatever else is due. It runs
+   * with cold caches, so its usual path makes few calls and no lambda: see journal/bare-tick.md.
    *
    * @return the milliseconds until it should be called again
    */
   public long tick() {
     long now = clock.millis();
-    boolean upkeep = now >= upkeepAtMillis;
-    if (upkeep || !viewHandled) {
+    boolean upkeep = timetable.takeUpkeep(now);
+    if (upkeep || !viewHandled || intake.hasNewDirectory()) {
       findRuns(!viewHandled ? Depth.FRESH : now >= reportAtMillis ? Depth.REVIEW : Depth.GLANCE);
       viewHandled = true;
       answerRollCalls();
     }
     clockWatch.tick(views.current(), placement.stores());
-    intake.runs().forEach(run -> attempt(() -> run.discover(false)));
-    long wallMillis = Math.floorDiv(arrivalMillis() + HURRIED_MILLIS / 2, tickMillis) * tickMillis;
-    if (wallMillis != lastTickAtMillis || streams.haveBacklog() || owesPages()) {
-      lastTickAtMillis = mayShip ? wallMillis : 0;
-      ship(wallMillis);
+    boolean owesPages = discover() || stopping || streams.haveBacklog();
+    if (timetable.takeTick() || owesPages || !hasShipped) {
+      ship(now);
     }
-    boolean checked = now >= processCheckAtMillis;
-    if (checked) {
-      checkProcesses(now);
-    }
-    for (RunShipping run : intake.runs()) {
-      attempt(run.directory.isFinished() ? () -> run.finish(checked) : () -> run.archive(checked));
-    }
+    boolean ending = tendRuns(now) || stopping;
     if (upkeep) {
       upkeep(now);
     }
@@ -159,71 +137,80 @@ public final class Dispatcher {
       views.confirm();
     }
     views.sendRequests(router.links());
-    long untilNextMillis =
-        Math.max(1, Math.min(2 * tickMillis, wallMillis + tickMillis - arrivalMillis()));
-    if (awaitsAnswer() || streams.haveBacklog() || isEnding()) {
-      return untilNextMillis < HURRIED_MILLIS * 3 / 2 ? untilNextMillis : HURRIED_MILLIS;
+    boolean hurried = ending || awaitsAnswer() || streams.haveBacklog();
+    if (hurried) {
+      stir();
     }
-    return isIdle() ? IDLE_TICK_MILLIS : untilNextMillis;
+    return timetable.millisUntilNextCall(hurried);
   }
 
   private boolean awaitsAnswer() {
     return views.current() == null || !requests.isEmpty() || views.isConfirming();
   }
 
-  /** Whether a verdict, or the shipper's exit, waits for what it has yet to do. */
-  private boolean isEnding() {
-    boolean ending = stopping;
+  /** Has upkeep come often for a while. */
+  void stir() {
+    timetable.stir(clock.millis());
+  }
+
+  /** Opens new spools, and returns whether a verdict waits for bytes that are in no page yet. */
+  private boolean discover() {
+    boolean owesPages = false;
     for (RunShipping run : intake.runs()) {
-      ending |= run.isFinishing();
+      owesPages |= run.owesPages();
+      try {
+        run.discover(false);
+      } catch (IOException e) {
+        noteTrouble(e);
+      }
     }
-    return ending;
+    return owesPages;
   }
 
-  /** Whether that includes bytes that are in no page yet. */
-  private boolean owesPages() {
-    boolean owes = stopping;
-    for (RunShipping run : intake.runs()) {
-      owes |= run.owesPages();
-    }
-    return owes;
-  }
-
-  private boolean isIdle() {
-    boolean idle = true;
-    for (RunShipping run : intake.runs()) {
-      idle &= run.isDone();
-    }
-    return idle;
-  }
-
-  /** The time by a store's wall clock at which a page sent now would reach it. */
-  private long arrivalMillis() {
-    return Math.floorDiv(clock.wallMicros() + lagMicros + 500, 1_000);
-  }
-
-  private void ship(long wallMillis) {
-    if (!routed || router.isOutdated(streams.all())) {
+  private void ship(long now) {
+    if (!routed || router.isOutdated(streams.all(), now)) {
       routed = true;
       router.route(placement, streams.all());
     }
+    hasShipped = mayShip;
     if (mayShip) {
-      streams.write(clock, clockWatch.heldRuns());
+      streams.write(clock);
     }
-    Set<String> held = clockWatch.heldRuns(); // The clock may have been set while it wrote.
-    long lazyTurn = wallMillis / Message.Hints.LAZY_MILLIS;
-    long now = clock.millis();
+    // Only now, since the clock may have been set while it wrote.
+    Set<String> held = clockWatch.heldRuns();
+    boolean lazyToo = timetable.takeLazyTurn();
     for (StreamWriter stream : streams.all()) {
       if (!held.contains(stream.id.run())) {
-        stream.send(lazyTurn != lastLazyTurn, now);
+        stream.send(lazyToo, now);
       }
     }
-    lastLazyTurn = lazyTurn;
-    router.links().forEach(StoreLink::flush);
+    for (StoreLink link : router.links()) {
+      link.flush();
+    }
+  }
+
+  /** Follows processes to their end, and returns whether some run is finishing. */
+  private boolean tendRuns(long now) {
+    boolean checks = now + Timetable.EARLY_MILLIS >= processCheckAtMillis;
+    boolean finishing = false;
+    int histories = 0;
+    for (RunShipping run : intake.runs()) {
+      histories += run.shipments().size();
+      try {
+        run.tend(checks);
+      } catch (IOException e) {
+        noteTrouble(e);
+      }
+      finishing |= run.isFinishing();
+    }
+    if (checks) {
+      processCheckAtMillis =
+          now + Math.max(MIN_PROCESS_CHECK_MILLIS, histories / PROCESS_CHECKS_PER_MILLI);
+    }
+    return finishing;
   }
 
   private void upkeep(long now) {
-    upkeepAtMillis = now + UPKEEP_MILLIS - tickMillis / 2;
     ClusterView view = views.current();
     if (view != null) {
       lengthReports.advance(view);
@@ -232,7 +219,7 @@ public final class Dispatcher {
     if (streams.removeDone()) {
       routeSoon();
     }
-    lagMicros = router.lagMicros(placement);
+    timetable.follow(clockWatch.offset());
     if (now >= reportAtMillis) {
       reportAtMillis = now + REPORT_MILLIS;
       reportSpoolUse();
@@ -241,19 +228,6 @@ public final class Dispatcher {
       }
     }
     departure.advance(false);
-  }
-
-  private void checkProcesses(long now) {
-    List<Shipment> shipments = shipments();
-    processCheckAtMillis =
-        now
-            + Math.max(MIN_PROCESS_CHECK_MILLIS, shipments.size() / PROCESS_CHECKS_PER_MILLI)
-            - HURRIED_MILLIS / 2;
-    for (Shipment shipment : shipments) {
-      if (!shipment.isOver()) {
-        attempt(() -> shipment.checkProcessIfQuiet(clock.wallMicros()));
-      }
-    }
   }
 
   private void reportSpoolUse() {
@@ -289,7 +263,14 @@ public final class Dispatcher {
       var through = new RollAnswers.Moment(clock.wallMicros(), clock.micros());
       clockWatch.lookForJump();
       findRuns(Depth.FRESH);
-      calling.forEach(run -> attempt(() -> rollAnswers.answer(run, view, through)));
+      stir();
+      for (ClusterView.Run run : calling) {
+        try {
+          rollAnswers.answer(run, view, through);
+        } catch (IOException e) {
+          noteTrouble(e);
+        }
+      }
     }
   }
 
@@ -302,6 +283,7 @@ public final class Dispatcher {
       }
       placement = new Placement(view.members());
       viewHandled = false;
+      stir();
       routeSoon();
     }
 
@@ -326,6 +308,7 @@ public final class Dispatcher {
       startOver();
     }
     routeSoon();
+    stir();
     return true;
   }
 
@@ -349,7 +332,9 @@ public final class Dispatcher {
 
   void note(StoreLink from, List<Message.Position> positions) {
     long now = clock.millis();
-    positions.forEach(position -> streams.note(from, position, placement, now));
+    for (Message.Position position : positions) {
+      streams.note(from, position, placement, now);
+    }
   }
 
   void routeSoon() {
@@ -435,16 +420,9 @@ public final class Dispatcher {
     return all;
   }
 
-  /** Trouble with one spool must not stop the others. Everything here is tried again later. */
-  private void attempt(SpoolWork work) {
-    try {
-      work.run();
-    } catch (IOException e) {
-      noteTrouble(e);
-    }
-  }
-
+  /** Trouble with one spool must not stop the others. What has failed is tried again later. */
   void noteTrouble(IOException e) {
+    stir();
     spoolTrouble.warn(
         e instanceof AccessDeniedException
             ? "Cannot use " + e.getMessage() + ": run the shipper as the user of the application"

@@ -50,6 +50,7 @@ final class LengthReports {
     if (view.members().stream().noneMatch(ClusterView.Member::leaving)) {
       return;
     }
+    dispatcher.stir();
     inFlight.keySet().retainAll(intake.runs());
     for (RunShipping run : intake.runs()) {
       if (!reportedRuns.contains(run.name) && !run.isDone() && hasLanded(run)) {

@@ -3,13 +3,14 @@ package io.cutwatch.shipper;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /**
  * The arrays of pages that wait to be confirmed. They outlive a young collection, so new ones would
  * soon fill the old generation.
  */
-final class PagePool {
+final class PagePool implements IntFunction<byte[]> {
   /** The most that the pages of all streams may take. */
   final int windowBytes;
 
@@ -21,7 +22,9 @@ final class PagePool {
     this.windowBytes = windowBytes;
   }
 
-  byte[] take(int length) {
+  /** Takes an array of at least this length. */
+  @Override
+  public byte[] apply(int length) {
     int size = sizeOf(Math.max(length, windowBytes >> 17));
     byte[] array = freeBySize.get(size).poll();
     freeBytes -= array == null ? 0 : array.length;

@@ -63,17 +63,6 @@ final class Router {
     return links().stream().anyMatch(StoreLink::isUp);
   }
 
-  /** The lag to the first of its stores that answers, in an order that all hosts share. */
-  long lagMicros(Placement placement) {
-    for (Address store : placement.stores()) {
-      StoreLink link = links.upTo(store);
-      if (link != null) {
-        return link.lagMicros();
-      }
-    }
-    return 0;
-  }
-
   /** Dials what is needed, and seeds too while none of that answers. */
   void connect() {
     Set<Address> wanted = new LinkedHashSet<>(needed);
@@ -88,15 +77,14 @@ final class Router {
   }
 
   /** Whether {@link #route} would decide otherwise by now, though nothing has called for it. */
-  boolean isOutdated(Collection<StreamWriter> streams) {
-    long now = dispatcher.clock.millis();
-    if (now < lookAtMillis) {
+  boolean isOutdated(Collection<StreamWriter> streams, long now) {
+    if (now + Timetable.EARLY_MILLIS < lookAtMillis) {
       return false;
     }
     lookAtMillis = now + LOOK_MILLIS;
     boolean outdated = !settled;
     for (StreamWriter stream : streams) {
-      outdated = outdated || !stalledStores(stream).isEmpty();
+      outdated = outdated || !stalledStores(stream, now).isEmpty();
     }
     return outdated;
   }
@@ -135,7 +123,7 @@ final class Router {
     // A leaver gets no more, since no leave would see to the pages that it had helped to confirm.
     stream.deliveries.removeIf(
         each -> !each.link.isUp() || !placement.ranking(group).contains(each.link.address));
-    Set<Address> stalled = stalledStores(stream);
+    Set<Address> stalled = stalledStores(stream, now);
     Set<Address> passedOver = new HashSet<>();
     List<Address> chosen = choose(placement, group, stalled, passedOver);
 
@@ -212,8 +200,7 @@ final class Router {
   }
 
   /** Those that are connected, but have synced nothing for too long. */
-  private Set<Address> stalledStores(StreamWriter stream) {
-    long now = dispatcher.clock.millis();
+  private Set<Address> stalledStores(StreamWriter stream, long now) {
     // If even the quickest was slow, the cause is this host's network or is common to all stores.
     long quickest = Long.MAX_VALUE;
     for (Delivery each : stream.deliveries) {

@@ -14,6 +14,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -51,7 +52,10 @@ final class RunIntake {
   private final Map<String, String> heldBack = new LinkedHashMap<>();
 
   private final StraySpools strays;
+  private final Consumer<IOException> onFailure = this::failed;
   private boolean sawEverything;
+  private List<String> directories = List.of();
+  private boolean expectsDirectory;
 
   RunIntake(Dispatcher dispatcher, Spools spools, @Nullable String onlyRun, int endedKept) {
     this.dispatcher = dispatcher;
@@ -97,11 +101,26 @@ final class RunIntake {
     return onlyRun == null || onlyRun.equals(run);
   }
 
+  /** Whether a run may have got its directory since the last look. It is cheap to ask. */
+  boolean hasNewDirectory() {
+    try {
+      if (!expectsDirectory || directories.equals(spools.runNames(false, onFailure))) {
+        return false;
+      }
+      dispatcher.stir();
+      return true;
+    } catch (IOException e) {
+      failed(e);
+      return false;
+    }
+  }
+
   void look(ClusterView view, Depth depth) {
     sawEverything = true;
     Set<String> names = new LinkedHashSet<>();
     try {
-      names.addAll(spools.runNames(depth.includes(Depth.FRESH), this::failed));
+      directories = spools.runNames(depth.includes(Depth.FRESH), onFailure);
+      names.addAll(directories);
     } catch (IOException e) {
       failed(e);
     }
@@ -127,9 +146,14 @@ final class RunIntake {
       }
     }
     strays.keepOnly(passedOver);
+    expectsDirectory = runs.isEmpty() || view.runs().stream().anyMatch(this::lacksDirectory);
     if (onlyRun == null && depth.includes(Depth.REVIEW)) {
       dropStrayMarks(view, depth == Depth.CONFIRMED);
     }
+  }
+
+  private boolean lacksDirectory(ClusterView.Run run) {
+    return run.state() == RunState.RUNNING && mayShip(run.name()) && !runs.containsKey(run.name());
   }
 
   /** Whether a running run has had spools here, though their directory may be gone. */
@@ -262,7 +286,7 @@ final class RunIntake {
     if (confirmed) {
       boolean hadHistories = !run.histories(true).isEmpty();
       run.delete();
-      spools.runNames(true, this::failed);
+      spools.runNames(true, onFailure);
       if (hadHistories) {
         rememberDeleted(id); // Last, as the disk may be full.
       }

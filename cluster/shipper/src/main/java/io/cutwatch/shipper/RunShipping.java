@@ -210,8 +210,34 @@ final class RunShipping {
     return directory.isWhole(id -> shipments.containsKey(id) || reportedLost.contains(id));
   }
 
+  /**
+   * Takes the next step towards the end of its histories. {@code checks}: of their processes too.
+   */
+  void tend(boolean checks) throws IOException {
+    if (checks) {
+      checkQuietProcesses();
+    }
+    if (directory.isFinished()) {
+      finish(checks);
+    } else {
+      archive(checks);
+    }
+  }
+
+  private void checkQuietProcesses() {
+    for (Shipment shipment : shipments.values()) {
+      try {
+        if (!shipment.isOver() && shipment.hasBeenQuiet()) {
+          shipment.checkProcess(dispatcher.clock.wallMicros());
+        }
+      } catch (IOException e) {
+        dispatcher.noteTrouble(e);
+      }
+    }
+  }
+
   /** Does the next step of letting ended processes go, until the host gives its complete list. */
-  void archive(boolean review) throws IOException {
+  private void archive(boolean review) throws IOException {
     if (review) {
       archiver.review();
     }
@@ -229,7 +255,7 @@ final class RunShipping {
   }
 
   /** Does the next step of what a finish calls for. */
-  void finish(boolean review) throws IOException {
+  private void finish(boolean review) throws IOException {
     if (review) {
       giveUpCutShort();
     }

@@ -105,12 +105,11 @@ final class Shipment {
     return longer ? aliveMicros : 0;
   }
 
-  /** As {@link #checkProcess}, unless growth has shown that the process lives. */
-  void checkProcessIfQuiet(long wallMicros) throws IOException {
-    if (!grew) {
-      checkProcess(wallMicros);
-    }
+  /** Whether it has not grown since the last call. Growth shows that the process lives. */
+  boolean hasBeenQuiet() {
+    boolean quiet = !grew;
     grew = false;
+    return quiet;
   }
 
   /** Finds out whether the process lives, and seals its history if it has died. */

@@ -28,6 +28,7 @@ public final class Shipper implements AutoCloseable {
   private final Runnable unlock;
   private final Transport transport;
   private final Dispatcher dispatcher;
+  private final Runnable tick = this::tick;
   private final CompletableFuture<Boolean> ready = new CompletableFuture<>();
   private final CompletableFuture<Boolean> retired = new CompletableFuture<>();
   private final CompletableFuture<Boolean> drained = new CompletableFuture<>();
@@ -54,7 +55,7 @@ public final class Shipper implements AutoCloseable {
             ENDED_KEPT);
     dispatcher =
         new Dispatcher(Projects.hostName(project, host), project, stores, onlyRun, budget, world);
-    transport.execute(this::tick);
+    transport.execute(tick);
   }
 
   /** Returns at once, and keeps trying while the cluster is unreachable. */
@@ -115,7 +116,7 @@ public final class Shipper implements AutoCloseable {
 
   private void tick() {
     try {
-      transport.after(dispatcher.tick(), this::tick);
+      transport.doze(dispatcher.tick(), tick);
     } catch (RuntimeException | Error e) {
       LOG.error("The shipper has stopped", e);
       stopped.completeExceptionally(e);

@@ -20,7 +20,6 @@ final class StoreLink extends DialledLink {
   private List<Stretch> queued = new ArrayList<>();
   private int queuedBytes;
   private final ViewParts viewParts = new ViewParts();
-  private long lagMicros;
   private Message.Hints hints = Message.Hints.FIRST;
   private @Nullable String cluster;
   private @Nullable ClusterView view;
@@ -31,6 +30,7 @@ final class StoreLink extends DialledLink {
   StoreLink(Dispatcher dispatcher, Link.Dialer dialer, Address address) {
     super(dialer, address);
     this.dispatcher = dispatcher;
+    link.bePatient(); // Nothing is done about its news before the next tick anyway.
     link.send(dispatcher.registration.greeting());
   }
 
@@ -54,8 +54,6 @@ final class StoreLink extends DialledLink {
     } else if (message instanceof Message.Hints latest) {
       hints = latest;
       dispatcher.routeSoon();
-    } else if (message instanceof Message.Lag lag) {
-      lagMicros = lag.micros();
     } else if (message instanceof Message.Refusal refusal) {
       dispatcher.refused(refusal.cause());
       close();
@@ -113,10 +111,6 @@ final class StoreLink extends DialledLink {
   /** The last that this store has sent. */
   @Nullable ClusterView view() {
     return view;
-  }
-
-  long lagMicros() {
-    return lagMicros;
   }
 
   Message.Hints hints() {

@@ -113,7 +113,7 @@ final class StreamWriter {
         unvisited = goOnWithTurn(page, pageBytes, portions) ? shipments.size() : unvisited - 1;
       }
       if (page.size() > 0) {
-        Page written = page.build(pool::take);
+        Page written = page.build(pool);
         pages.add(written);
         keptBytes += written.bytes().length;
       }

@@ -7,10 +7,8 @@ import io.cutwatch.wire.Placement;
 import io.cutwatch.wire.StreamId;
 import java.util.Collection;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.LongSupplier;
 
 /** The streams of a host: one for each group of histories of each run. */
@@ -66,15 +64,13 @@ final class Streams {
   }
 
   /** Writes a page of each stream that has news, or several if it has a backlog. */
-  void write(Clock clock, Set<String> heldRuns) {
-    List<StreamWriter> free =
-        all().stream().filter(stream -> !heldRuns.contains(stream.id.run())).toList();
+  void write(Clock clock) {
     long wallMicros = clock.wallMicros();
     // Pages that are cut at one moment hold nearly all the causes of what they hold.
-    for (StreamWriter stream : free) {
+    for (StreamWriter stream : all()) {
       stream.measure();
     }
-    for (StreamWriter stream : free) {
+    for (StreamWriter stream : all()) {
       stream.write(page, wallMicros, Math.max(1, pool.windowBytes / byGroup.size()));
     }
   }

@@ -238,18 +238,6 @@ class DispatcherTest implements Clock {
     assertThat(to("b").frames).isNotEmpty();
   }
 
-  @Test
-  void pagesLeaveSoAsToReachTheFirstStoreAtItsRoundTimes() {
-    from("a", new Message.Lag(-1_003_000));
-    from("b", new Message.Lag(5_000));
-    ticks(12);
-    to("a").frames.clear();
-
-    ticks(3);
-
-    assertThat(to("a").frames).hasSize(3).allMatch(frame -> frame.sentMicros() % 10_000 == 3_000);
-  }
-
   /** They may have left the cluster while they were cut off. */
   @Test
   void storesGetNoPagesFromANewShipperUntilAMajorityHasConfirmedTheirView() {

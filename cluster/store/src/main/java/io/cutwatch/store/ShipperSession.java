@@ -31,8 +31,6 @@ final class ShipperSession implements Link.Handler {
   /** Spreads hosts over turns, in the same way on every store. */
   private final int share;
 
-  private final LagMeter lagMeter = new LagMeter();
-
   /** The streams of which this link has brought pages that the shipper does not know to be safe. */
   private final Map<StreamId, Stream> streams = new LinkedHashMap<>();
 
@@ -84,10 +82,6 @@ final class ShipperSession implements Link.Handler {
       }
     }
     store.shippers.pagesCame();
-    Message.Lag lag = lagMeter.note(transit);
-    if (lag != null) {
-      link.send(lag);
-    }
   }
 
   /**

@@ -210,35 +210,6 @@ class StoreTest {
   }
 
   @Test
-  void aShipperHearsOnceHowFarItsClockIsOff() {
-    for (int frame = 0; frame < 3 * LagMeter.FRAMES_PER_ESTIMATE; frame++) {
-      long queuedMicros = frame % 5 * 3_000;
-      shipper.received(new Message.Pages(List.of(), node.wallMicros() + 7_000 - queuedMicros, 0));
-    }
-
-    assertThat(shipperLink.sent(Message.Lag.class)).containsExactly(new Message.Lag(-7_000));
-  }
-
-  /** Or a change on one host would wait for its causes on those that tick later. */
-  @Test
-  void manyShippersAreToldToTickTogether() {
-    List<TestLink> links = IntStream.range(0, 200).mapToObj(host -> new TestLink()).toList();
-    List<Link.Handler> sessions = links.stream().map(node.store::accept).toList();
-    for (int host = 0; host < sessions.size(); host++) {
-      sessions.get(host).received(new Message.Ship("host-" + host));
-    }
-    node.ticks(1);
-    var pages = new Message.Pages(List.of(), node.wallMicros() + 7_000, 0);
-    for (int frame = 0; frame < LagMeter.FRAMES_PER_ESTIMATE; frame++) {
-      sessions.forEach(session -> session.received(pages));
-    }
-
-    assertThat(links)
-        .extracting(link -> link.sent(Message.Lag.class))
-        .containsOnly(List.of(new Message.Lag(-7_000)));
-  }
-
-  @Test
   void manyShippersAreAnsweredInTurns() {
     List<TestLink> links = IntStream.range(0, 200).mapToObj(host -> new TestLink()).toList();
     for (int host = 0; host < links.size(); host++) {

@@ -1,6 +1,5 @@
 package io.cutwatch.wire;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.cutwatch.os.Daemons;
 import java.io.IOException;
@@ -57,7 +56,8 @@ final class EventLoop implements Loop {
     }
   }
 
-  private record Timer(long dueNanos, long latestNanos, long number, Runnable task)
+  private record Timer(
+      long dueNanos, long latestNanos, long number, Runnable task, boolean endsDoze)
       implements Comparable<Timer> {
     @Override
     public int compareTo(Timer other) {
@@ -128,31 +128,27 @@ final class EventLoop implements Loop {
   /** As {@link #after}, with leave to wait for a time at which the thread is awake anyway. */
   void between(long leastMillis, long mostMillis, Runnable task) {
     long now = System.nanoTime();
-    long due = now + MILLISECONDS.toNanos(leastMillis);
-    long latest = now + MILLISECONDS.toNanos(mostMillis);
+    long due = now + leastMillis * NANOS_PER_MILLI;
+    long latest = now + mostMillis * NANOS_PER_MILLI;
     if (Thread.currentThread().equals(thread)) {
-      timers.add(new Timer(due, latest, timersMade++, task));
+      timers.add(new Timer(due, latest, timersMade++, task, false));
     } else {
-      execute(() -> timers.add(new Timer(due, latest, timersMade++, task)));
+      execute(() -> timers.add(new Timer(due, latest, timersMade++, task, false)));
     }
   }
 
   @Override
   public void doze(long millis, Runnable task) {
     dozes++;
-    after(
-        millis,
-        () -> {
-          dozes--;
-          select(all, 0);
-          task.run();
-        });
+    long due = System.nanoTime() + millis * NANOS_PER_MILLI;
+    timers.add(new Timer(due, due, timersMade++, task, true));
   }
 
   private void run() {
     try {
+      Runnable turn = this::turn;
       while (!closing) {
-        runLogged(this::turn);
+        runLogged(turn);
       }
       tasks.forEach(EventLoop::runLogged);
       List.copyOf(all.keys()).forEach(key -> runLogged(((User) key.attachment())::close));
@@ -174,7 +170,12 @@ final class EventLoop implements Loop {
     sleepingOn = null;
     long now = System.nanoTime();
     while (!timers.isEmpty() && timers.element().dueNanos - now <= 0) {
-      timers.remove().task.run();
+      Timer timer = timers.remove();
+      if (timer.endsDoze) {
+        dozes--;
+        select(all, 0);
+      }
+      timer.task.run();
     }
     for (int i = 0; i < TASKS_PER_TURN && !tasks.isEmpty(); i++) {
       tasks.remove().run();

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * shipper:  Ship, then Ship, Pages, Request, SpoolUse
- *   store:  Welcome, then View, Hints, Lag, Positions, Reply
+ *   store:  Welcome, then View, Hints, Positions, Reply
  * follower: Follow, then Follow, FetchPages, FetchBytes
  *   store:  Welcome, then Positions, Holdings, AllTold, Pages, Bytes
  * shipper:  ClockQuestion, again and again, on a link of its own
@@ -64,12 +64,6 @@ public sealed interface Message {
     /** How often the copy goes that no reader waits for, unless a stream is overdue. */
     public static final int LAZY_MILLIS = 100;
   }
-
-  /**
-   * How far the store's wall clock is ahead of the shipper's, plus the time that pages take to get
-   * there. It lets hosts whose clocks differ tick together. It changes no answer.
-   */
-  record Lag(long micros) implements Message {}
 
   /** Says who answered, so that no disk is counted under two addresses or for another cluster. */
   record Welcome(String cluster, String member) implements Message {}

@@ -54,7 +54,6 @@ public final class MessageReader {
               in.list(in::text),
               in.list(() -> in.upTo(Placement.GROUPS - 1)));
       case HINTS -> new Message.Hints(in.list(in::text), in.upTo(MAX_ACKNOWLEDGEMENT_MILLIS));
-      case LAG -> new Message.Lag(in.signed());
       case WELCOME -> new Message.Welcome(in.text(), in.text());
       case VIEW ->
           new Message.View(

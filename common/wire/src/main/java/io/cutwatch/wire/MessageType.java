@@ -25,7 +25,6 @@ enum MessageType {
   HOLDINGS(22),
   FETCH_BYTES(23),
   BYTES(24),
-  LAG(25),
   ALL_TOLD(26),
   DOUBT_LIST(27),
   CONFIRM_VIEW(28),

@@ -23,10 +23,7 @@ public final class MessageWriter {
 
   private void message(Message message) {
     if (message instanceof Message.Pages m) {
-      type(MessageType.PAGES)
-          .list(m.stretches(), stretch -> stretch.write(out))
-          .signed(m.sentMicros())
-          .number(m.epoch());
+      pages(m);
     } else if (message instanceof Message.Positions m) {
       type(MessageType.POSITIONS).list(m.positions(), this::position);
     } else if (message instanceof Message.FetchPages m) {
@@ -52,8 +49,6 @@ public final class MessageWriter {
       out.list(m.surplusGroups(), group -> out.number(group));
     } else if (message instanceof Message.Hints m) {
       type(MessageType.HINTS).list(m.mirroredRuns(), out::text).number(m.acknowledgementMillis());
-    } else if (message instanceof Message.Lag m) {
-      type(MessageType.LAG).signed(m.micros());
     } else if (message instanceof Message.Welcome m) {
       type(MessageType.WELCOME).text(m.cluster()).text(m.member());
     } else if (message instanceof Message.View m) {
@@ -76,6 +71,14 @@ public final class MessageWriter {
       out.number(m.spoolBytes()).number(m.unconfirmedBytes()).text(m.problem());
       ClockCodec.write(m.clock(), out);
     }
+  }
+
+  private void pages(Message.Pages pages) {
+    type(MessageType.PAGES).number(pages.stretches().size());
+    for (int i = 0; i < pages.stretches().size(); i++) {
+      pages.stretches().get(i).write(out);
+    }
+    out.signed(pages.sentMicros()).number(pages.epoch());
   }
 
   private void position(Message.Position position) {

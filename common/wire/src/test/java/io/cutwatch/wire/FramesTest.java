@@ -11,7 +11,7 @@ class FramesTest {
   @Test
   void messagesAreTheSameWhereverTheBytesAreCut() {
     List<Message> script =
-        List.of(new Message.Lag(1), new Message.Ship("host"), new Message.Refusal("no"));
+        List.of(new Message.AllTold(1), new Message.Ship("host"), new Message.Refusal("no"));
     ByteBuffer all = ByteBuffer.allocate(100);
     script.forEach(message -> all.put(Frames.pulse()).put(Frames.write(message, new Encoder())));
     int size = all.position();

@@ -34,7 +34,6 @@ class MessageCodecTest {
           new Message.Follow("n1", -7, List.of("a", "../b"), List.of("c"), List.of(0, 63)),
           new Message.Hints(List.of("a"), 20),
           new Message.Refusal("it has expired"),
-          new Message.Lag(-7_000),
           new Message.Runs(
               List.of(new ClusterView.Run("a", ClusterView.RunState.DELETED, List.of())), true),
           new Message.Welcome("cluster", "n1"),

@@ -1,0 +1,79 @@
+package io.cutwatch.shipper;
+
+import io.cutwatch.wire.Clock;
+import io.cutwatch.wire.ClockOffset;
+import io.cutwatch.wire.Message;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * When a shipper does what. Ticks fall on round times of a store's clock, so that stores and
+ * checkers get those of all hosts together. Upkeep costs many ticks' worth, so it grows rare while
+ * nothing happens.
+ */
+final class Timetable {
+  /** The time between calls while somebody waits for more than the next page. */
+  private static final long HURRIED_MILLIS = 10;
+
+  /** A call may come so much before its time. */
+  static final long EARLY_MILLIS = HURRIED_MILLIS / 2;
+
+  private static final long LEAST_UPKEEP_MILLIS = 100;
+  private static final long MOST_UPKEEP_MILLIS = 5_000;
+
+  private final Clock clock;
+  private final long tickMillis;
+  private long lagMicros;
+  private long tickAtMillis;
+  private long lastLazyTurn;
+  private long stirredAtMillis;
+  private long upkeptAtMillis = -MOST_UPKEEP_MILLIS;
+
+  Timetable(Clock clock, DelayBudget budget) {
+    this.clock = clock;
+    tickMillis = budget.tickMillis();
+  }
+
+  /** Goes by a timekeeper's clock. The error is half a round trip, which a page takes too. */
+  void follow(@Nullable ClockOffset offset) {
+    lagMicros = offset == null ? lagMicros : offset.errorMicros() - offset.micros();
+  }
+
+  /** Whether a tick has come since the last call. */
+  boolean takeTick() {
+    long before = tickAtMillis;
+    tickAtMillis = Math.floorDiv(arrivalMillis() + EARLY_MILLIS, tickMillis) * tickMillis;
+    return tickAtMillis != before;
+  }
+
+  /** Whether the third copy has become due since the last call. */
+  boolean takeLazyTurn() {
+    long before = lastLazyTurn;
+    lastLazyTurn = tickAtMillis / Message.Hints.LAZY_MILLIS;
+    return lastLazyTurn != before;
+  }
+
+  long millisUntilNextCall(boolean hurried) {
+    long untilTick =
+        Math.max(1, Math.min(2 * tickMillis, tickAtMillis + tickMillis - arrivalMillis()));
+    return hurried && untilTick >= HURRIED_MILLIS + EARLY_MILLIS ? HURRIED_MILLIS : untilTick;
+  }
+
+  /** The time by the timekeeper's wall clock at which a page sent now would reach it. */
+  private long arrivalMillis() {
+    return Math.floorDiv(clock.wallMicros() + lagMicros + 500, 1_000);
+  }
+
+  /** Something has happened, or is unfinished. */
+  void stir(long nowMillis) {
+    stirredAtMillis = nowMillis;
+  }
+
+  /** Whether upkeep has become due. It waits half as long as all had been calm at the last. */
+  boolean takeUpkeep(long nowMillis) {
+    long calmMillis = upkeptAtMillis - stirredAtMillis;
+    long waitMillis = Math.max(LEAST_UPKEEP_MILLIS, Math.min(MOST_UPKEEP_MILLIS, calmMillis / 2));
+    boolean due = nowMillis + EARLY_MILLIS >= upkeptAtMillis + waitMillis;
+    upkeptAtMillis = due ? nowMillis : upkeptAtMillis;
+    return due;
+  }
+}
