@@ -45,6 +45,7 @@ final class ShipperSession implements Link.Handler {
   ShipperSession(Store store, Link link, Message.Ship greeting) {
     this.store = store;
     this.link = link;
+    link.bePatient();
     host = greeting.host();
     project = greeting.project();
     spoolIds = greeting.spoolIds();

@@ -416,7 +416,10 @@ public final class Store {
     flush();
   }
 
-  /** Shippers tick together, so waiting a moment after the first lets one sync serve them all. */
+  /**
+   * Shippers tick together, so waiting a moment after the first lets one wake-up and one sync serve
+   * them all.
+   */
   void flushAfter(long millis) {
     if (millis == 0 && shippers.count() == 1) {
       gathering = false;
@@ -427,7 +430,7 @@ public final class Store {
       if (millis == 0) {
         thread.execute(() -> endGathering(number));
       } else {
-        thread.after(millis, () -> endGathering(number));
+        thread.doze(millis, () -> endGathering(number));
       }
     }
     flush();

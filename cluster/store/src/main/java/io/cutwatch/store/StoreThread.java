@@ -41,6 +41,11 @@ final class StoreThread implements Loop, Link.Dialer {
   }
 
   @Override
+  public void doze(long millis, Runnable task) {
+    transport.doze(millis, () -> run(task));
+  }
+
+  @Override
   public Link dial(Address address, Link.Handler handler) {
     return transport.dial(address, guard(handler));
   }

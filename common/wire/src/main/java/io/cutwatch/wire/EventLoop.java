@@ -1,6 +1,5 @@
 package io.cutwatch.wire;
 
-
 import io.cutwatch.os.Daemons;
 import java.io.IOException;
 import java.io.UncheckedIOException;
