@@ -15,6 +15,7 @@ SHORT_SECONDS = 4
 BATCH_SECONDS = 15
 # A longer class is divided by its methods.
 PART_SECONDS = 90
+MOST_CORES = 4
 
 
 @dataclass
@@ -53,13 +54,12 @@ def seeded_flags(cores: int) -> list[str]:
 
 
 def script(path: str, costs: dict[str, Cost]) -> Job:
-    cost = costs.get(path, Cost(600, 4))
-    return Job(path, cost.seconds, cores_for(cost), command=[str(ROOT / path)])
+    return Job(path, costs.get(path, UNKNOWN).seconds, MOST_CORES, command=[str(ROOT / path)])
 
 
 def cores_for(cost: Cost) -> int:
     """Half as many again as it keeps busy, and two at least, so that races can happen."""
-    return max(2, min(4, math.ceil(1.5 * cost.busy_cores)))
+    return max(2, min(MOST_CORES, math.ceil(1.5 * cost.busy_cores)))
 
 
 def divide(classes: list[TestClass], costs: dict[str, Cost]) -> list[Job]:
