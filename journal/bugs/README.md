@@ -225,6 +225,7 @@ their file names.
 - [A host that was away put a gap on every other host's histories](away-host-blames-healthy-histories.md)
 - [A backlog of ended processes used up a shipper's file handles at the finish](backlog-at-finish-exhausts-handles.md)
 - [A binary or long part of a key gave wrong verdicts](binary-or-long-key-part-gives-wrong-verdicts.md)
+- [A breach ended while a host was away](breach-ends-while-a-host-is-away.md)
 - [A breach never ended once the host with the wrong clock had left](breach-outlives-its-host.md)
 - [One host that was 50 ms off stopped all trimming](breach-stopped-trimming.md)
 - [A short breach wedged a count with a limit on the wall clock](breach-wedges-a-count.md)
@@ -255,6 +256,7 @@ their file names.
 - [A count missed an outage in which a process moved away and back](counted-outage-missed-after-move.md)
 - [`AT LEAST` beside `ALL` reported one instance several times](counted-watch-reports-one-instance-twice.md)
 - [Resting cursors keep blocks that the cache has dropped](cursors-keep-dropped-blocks.md)
+- [A shipper that was cut off went by old comparisons of its clock](cut-off-shipper-skips-the-clock-check.md)
 - [A damaged piece of the cache was never replaced](damaged-cache-piece-is-never-replaced.md)
 - [A voter sent its snapshot unchecked](damaged-snapshot-is-sent.md)
 - [A damaged snapshot was copied to a new voter](damaged-snapshot-spreads.md)
@@ -623,6 +625,7 @@ their file names.
 - [Two requests passed the limit on terms together](two-requests-pass-one-limit.md)
 - [Two silent nodes could leave with the only copies](two-silent-nodes-leave-with-the-only-copies.md)
 - [A former leader served entries that were never committed](uncommitted-tail-served-as-committed.md)
+- [The last events of a host that left uncompared lay after its breach](uncompared-host-ahead-false-alarm.md)
 - [An uncompared host hides an overlap between two that were compared](uncompared-host-hides-overlap.md)
 - [The report of a live run with no watch exited with 0](unfinished-run-with-no-watch-exits-0.md)
 - [A replaced store vouches while the only other copy has an unreadable block](unreadable-block-vouches.md)

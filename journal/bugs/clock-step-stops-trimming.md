@@ -12,4 +12,4 @@ Found by the tester of the last fixes, a model. It was caused by [an earlier fix
 
 **Still open.** By reading, the breach stays open beside a host that has reported its clock only before version 8, even if that host has retired. Such reports name no shipper.
 
-**Test.** `ClockRulesTest.theBreachOfAClockThatWasSetEndsIfTheOtherHostHasRetired` and the four after it, and `ClockWatchTest.aClockThatWasSetSaysWhenItWaitsOnlyForAgreement`.
+**Test.** `ClockRulesTest.theBreachOfAClockThatWasSetEndsIfTheOtherHostHasRetired` and the four after it. That rule [has since been replaced](breach-ends-while-a-host-is-away.md), and only replays old logs.

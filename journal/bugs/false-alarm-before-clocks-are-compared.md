@@ -10,6 +10,6 @@ Found by the tester of the record, a model.
 
 **Cost.** One more commit for each host and run. Two hosts whose first answers come from different timekeepers are in a breach until the next report. A base that is made during such a breach may keep its gap. An uncompared host that is silent keeps the breach open until it returns or is abandoned. The breach applies to every pair, so detections are lost: [a real overlap between two compared hosts becomes a gap](uncompared-host-hides-overlap.md) while a third is uncompared.
 
-**Still open.** A host that loses power or is abandoned has not reported its last time, so the breach may end too early for a clock that was far ahead. `ClockRulesTest.theBreachCoversAllThatAnUncomparedBootShowed` is expected to fail.
+**Mended later.** A host that loses power or is abandoned has not reported its last time, so the breach [ended too early](uncompared-host-ahead-false-alarm.md) for a clock that was far ahead.
 
 **Test.** `ClockRulesTest.hostsAreInABreachUntilTheyHaveBeenCompared` and those after it, and `ClockWatchTest.theLedgerHearsAtOnceOfEachTimekeeperThatHasComparedAHost`.

@@ -10,6 +10,6 @@ Found by the tester of the record, a model.
 
 **Cost.** If the clock of the last host that is left is set, the breach lasted until another host came, which [stopped trimming](clock-step-stops-trimming.md) and has been mended. It still lasts, and holds back trimming, while another host's shipper is away.
 
-**Still open.** Agreement with any one host will do, so two clocks that are set alike end the breach while a third is away. `ClockWatchTest.twoClocksThatAreSetAlikeStayInABreachWhileAThirdIsAway` is expected to fail. By reading, a restarted shipper also forgets that its clock awaits agreement.
+**Replaced later.** Agreement with any one host would do, so two clocks that were set alike [ended the breach while a third was away](breach-ends-while-a-host-is-away.md).
 
-**Test.** `ClockWatchTest.theBreachOfAClockThatWasSetLastsUntilItAgreesWithAnother`.
+**Test.** `AbsentClocksTest`.

@@ -21,7 +21,7 @@ public final class Codec {
   private static final String UNKNOWN_VERSION =
       "not a version of the ledger's format that this program knows";
 
-  private static final byte VERSION = 8;
+  private static final byte VERSION = 9;
 
   /** What an older version lacks, such as a watch's earlier armings, keeps its initial value. */
   private static final byte OLDEST_VERSION = Version3.NUMBER;

@@ -14,10 +14,12 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** What the hosts of a run have said of their clocks. The fields are a stored format. */
@@ -29,7 +31,8 @@ final class RunClocks {
    * A breach that a shipper has yet to end.
    *
    * @param reporter null if the run did not wait for it, or before version 8
-   * @param steady it lasts only because its clock has agreed with no other since it was set
+   * @param steady it lasts only because its clock has agreed with no other since it was set. Only a
+   *     log of version 8 has such a breach
    * @param aloneAtMicros where it ends for as long as the run waits for no other clock
    */
   private record Lasting(
@@ -56,6 +59,9 @@ final class RunClocks {
     }
   }
 
+  /** A comparison covers the records of so long before it, as it does those after it. */
+  private static final long COVERED_MICROS = 3_000_000;
+
   /** Between a host's name and the key of its clock. No name has it. */
   private static final String KEY_MARK = "\n";
 
@@ -74,6 +80,9 @@ final class RunClocks {
   /** Reports from before version 8 leave it, so that they replay as they first did. */
   private final UncomparedClocks uncompared = new UncomparedClocks();
 
+  /** The most by which two clocks have differed. Null until a report of version 9. */
+  private @Nullable Long widestMarginMicros;
+
   @JsonCreator
   RunClocks(@JsonProperty("toleranceMicros") long toleranceMicros) {
     this.toleranceMicros = toleranceMicros;
@@ -81,6 +90,53 @@ final class RunClocks {
 
   /** {@code awaited} is true of the hosts that the run waits for. */
   void take(Command.ReportClock report, Predicate<HostId> awaited) {
+    ClockAccount account = report.account();
+    if (account == null || account.uncoveredSinceMicros() == null) {
+      takeFindings(report, awaited);
+      return;
+    }
+    long lastReportMicros =
+        settingsByClock.getOrDefault(account.clock(), ClockSettings.UNKNOWN).lastWallMicros();
+    takeFindings(report, awaited);
+    widestMarginMicros = Math.max(widestMargin(), account.marginMicros());
+    spreadBreachesOver(
+        Math.max(account.uncoveredSinceMicros(), lastReportMicros),
+        account.settings().lastWallMicros());
+  }
+
+  /**
+   * A breach ends when the clocks that are being compared agree, which says nothing of one that is
+   * away. So it covers the whole of each absence that it touches.
+   */
+  private void spreadBreachesOver(long awayMicros, long backMicros) {
+    if (backMicros - awayMicros > COVERED_MICROS) {
+      new Clocks(toleranceMicros, foundBreaches())
+          .breachesIn(awayMicros, backMicros).stream()
+              .findFirst()
+              .map(Breach::cause)
+              .ifPresent(
+                  cause ->
+                      end(
+                          new Breach(
+                              awayMicros - widestMargin(), backMicros + widestMargin(), cause)));
+    }
+  }
+
+  /** Jumps and breaches that an earlier release recorded count too. */
+  private long widestMargin() {
+    return LongStream.concat(
+            jumps.stream().mapToLong(jump -> jump.sizeMicros() + toleranceMicros),
+            lastingByHost.values().stream().mapToLong(Lasting::marginMicros))
+        .reduce(Objects.requireNonNullElse(widestMarginMicros, 0L), Math::max);
+  }
+
+  private List<Breach> foundBreaches() {
+    List<Breach> all = new ArrayList<>(ended);
+    lastingByHost.values().forEach(lasting -> all.add(lasting.soFar()));
+    return all;
+  }
+
+  private void takeFindings(Command.ReportClock report, Predicate<HostId> awaited) {
     ClockAccount account = report.account();
     // One boot, or one spool root, cannot vouch for another of the same name.
     String host = report.host() + (account == null ? "" : KEY_MARK + account.clock());
@@ -225,14 +281,25 @@ final class RunClocks {
 
   /** {@code hasEveryList}: no host will say more. */
   Clocks toClocks(boolean hasEveryList) {
-    List<Breach> all = new ArrayList<>(ended);
-    lastingByHost.values().forEach(lasting -> all.add(lasting.soFar()));
+    List<Breach> all = foundBreaches();
     Long uncomparedUntil = hasEveryList ? Long.valueOf(Long.MAX_VALUE) : uncompared.untilMicros();
     if (uncomparedUntil != null) {
       neverCompared()
           .ifPresent(cause -> all.add(new Breach(-Clocks.FOREVER, uncomparedUntil, cause)));
     }
-    return new Clocks(toleranceMicros, joined(all), jumps);
+    return new Clocks(
+        toleranceMicros, joined(all), jumps, hasEveryList ? List.of() : goneUncompared());
+  }
+
+  /** A log of version 8 has none, since replaying it must count the same changes as at first. */
+  private List<Long> goneUncompared() {
+    return widestMarginMicros == null
+        ? List.of()
+        : uncompared.leftBehind(referencesByHost).stream()
+            .filter(host -> host.contains(KEY_MARK))
+            .map(host -> Long.valueOf(host.substring(host.indexOf(KEY_MARK) + 1)))
+            .sorted()
+            .toList();
   }
 
   /** Names two clocks that were not, if there are any. */

@@ -56,6 +56,11 @@ final class UncomparedClocks {
     remaining = present(awaited).get(0);
   }
 
+  /** Those that had gone when it ended, and share no reference with those that remained. */
+  Set<String> leftBehind(Map<String, ? extends Set<Long>> references) {
+    return remaining == null ? Set.of() : apartFrom(remaining, references);
+  }
+
   /** The clocks whose shippers the run waits for. */
   List<String> present(Predicate<HostId> awaited) {
     return reporters.keySet().stream().filter(clock -> awaited.test(reporters.get(clock))).toList();

@@ -195,17 +195,47 @@ class ClockRulesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value =
-          "Nothing tells the ledger what a clock showed between its last report and a power cut",
-      withExceptions = AssertionError.class)
-  void theBreachCoversAllThatAnUncomparedBootShowed() {
+  void noTimeOfABootThatLeftUncomparedIsComparedWithAnotherHosts() {
     comes("a", 1);
     // Its clock was 10 minutes ahead of the next boot's, and it lost power when it showed 650 s.
     long lastEventMicros = 650 * SECOND;
     rebootUncompared(100);
 
-    assertThat(facts().clocks().breachesIn(lastEventMicros, lastEventMicros)).isNotEmpty();
+    Clocks boots = facts().clocks().between(keys -> keys.contains(1L), keys -> keys.contains(8L));
+    assertThat(boots.breachesIn(lastEventMicros, lastEventMicros)).isNotEmpty();
+    Clocks later = facts().clocks().between(keys -> keys.contains(9L), keys -> keys.contains(8L));
+    assertThat(later.breachesIn(lastEventMicros, lastEventMicros)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"50, 300, 50, 300", "150, 300, 100, 300", "250, 300, 100, 200", "199, 201, 100, 200"})
+  void aBreachCoversTheWholeOfAnAbsenceThatItTouches(long away, long back, long from, long to) {
+    twoAreCompared();
+    report("a", 1, 100 * SECOND, LASTS);
+    report("a", 1, 100 * SECOND, 200 * SECOND);
+
+    returns(away, back);
+
+    assertThat(facts().clocks().breaches())
+        .containsExactly(new Breach(from * SECOND, to * SECOND, "of a"));
+  }
+
+  @Test
+  void aNewShipperWasAwayOnlySinceTheLastReportOfItsClock() {
+    twoAreCompared();
+    report("a", 1, 100 * SECOND, LASTS);
+    report("a", 1, 100 * SECOND, 200 * SECOND);
+    compared("b", 2, 240, false, 1L);
+    long version = facts().version();
+
+    returns(0, 300);
+
+    assertThat(facts().version()).isEqualTo(version);
+  }
+
+  private void returns(long awaySecond, long second) {
+    var account = new ClockAccount(2, List.of(2L), seenAt(second), 0, false, awaySecond * SECOND);
+    commit(new Command.ReportClock("r", "b", List.of(1L), null, 0, null, account));
   }
 
   @Test
@@ -238,7 +268,7 @@ class ClockRulesTest {
   @Test
   void theBreachOfAClockThatWasSetEndsBesideItsEarlierBoot() {
     commit(new Command.RegisterHost("a", 1, List.of()));
-    var earlier = new ClockAccount(1, List.of(8L), seenAt(1), 0, true);
+    var earlier = new ClockAccount(1, List.of(8L), seenAt(1), 0, true, null);
     commit(new Command.ReportClock("r", "a", List.of(1L), null, 0, null, earlier));
 
     wasSet(103, true);
@@ -354,7 +384,7 @@ class ClockRulesTest {
   @MethodSource
   void theBreachOfAShipperThatHasGoneEndsOnceAnotherIsCalm(Command goes) {
     commit(new Command.RegisterHost("a", 1, List.of()));
-    var lasting = new ClockAccount(1, List.of(7L), ClockSettings.UNKNOWN, 30, false);
+    var lasting = new ClockAccount(1, List.of(7L), ClockSettings.UNKNOWN, 30, false, null);
     commit(
         new Command.ReportClock(
             "r", "a", List.of(), new Breach(1, LASTS, "off"), 1, null, lasting));
@@ -420,7 +450,7 @@ class ClockRulesTest {
   @Test
   void theBreachOfAHostEndsIfItIsAbandonedOnceTheOthersAreCalm() {
     commit(new Command.RegisterHost("a", 1, List.of()));
-    var lasting = new ClockAccount(1, List.of(7L), ClockSettings.UNKNOWN, 30, false);
+    var lasting = new ClockAccount(1, List.of(7L), ClockSettings.UNKNOWN, 30, false, null);
     commit(
         new Command.ReportClock(
             "r", "a", List.of(), new Breach(1, LASTS, "off"), 1, null, lasting));
@@ -496,7 +526,7 @@ class ClockRulesTest {
   }
 
   private void compared(String host, long spool, long second, boolean calm, Long... references) {
-    var account = new ClockAccount(spool, List.of(spool), seenAt(second), 0, calm);
+    var account = new ClockAccount(spool, List.of(spool), seenAt(second), 0, calm, Clocks.FOREVER);
     commit(new Command.ReportClock("r", host, List.of(references), null, 0, null, account));
   }
 
@@ -508,7 +538,7 @@ class ClockRulesTest {
 
   /** Host a's clock has agreed with no other since. */
   private void wasSet(long second, boolean calm) {
-    var account = new ClockAccount(1, List.of(1L), seenAt(second), 30, calm);
+    var account = new ClockAccount(1, List.of(1L), seenAt(second), 30, calm, null);
     commit(new Command.ReportClock("r", "a", List.of(1L), setUntil(LASTS), 1, null, account));
   }
 
@@ -517,7 +547,7 @@ class ClockRulesTest {
   }
 
   private void rebootUncompared(long calmSecond) {
-    var account = new ClockAccount(1, List.of(8L), seenAt(calmSecond), 0, true);
+    var account = new ClockAccount(1, List.of(8L), seenAt(calmSecond), 0, true, Clocks.FOREVER);
     commit(new Command.ReportClock("r", "a", List.of(2L), null, 0, null, account));
   }
 
@@ -541,7 +571,7 @@ class ClockRulesTest {
 
   private void calmAt(long wallMicros) {
     var settings = new ClockSettings(List.of(Sighting.of(wallMicros, 0)));
-    var calm = new ClockAccount(0, List.of(8L), settings, 0, true);
+    var calm = new ClockAccount(0, List.of(8L), settings, 0, true, null);
     commit(new Command.ReportClock("r", "b", List.of(), null, 0, null, calm));
   }
 
@@ -550,7 +580,8 @@ class ClockRulesTest {
   }
 
   private static ClockAccount account(long clock, Sighting... sightings) {
-    return new ClockAccount(0, List.of(clock), new ClockSettings(List.of(sightings)), 0, false);
+    return new ClockAccount(
+        0, List.of(clock), new ClockSettings(List.of(sightings)), 0, false, null);
   }
 
   private void finishWith(List<List<Long>> references) {

@@ -3,6 +3,7 @@ package io.cutwatch.shipper;
 import io.cutwatch.history.Provenance;
 import io.cutwatch.model.ClockSettings;
 import io.cutwatch.model.ClockSettings.Sighting;
+import io.cutwatch.model.Clocks;
 import io.cutwatch.model.RunFacts;
 import io.cutwatch.wire.Address;
 import io.cutwatch.wire.Clock;
@@ -26,6 +27,7 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +37,7 @@ import org.jspecify.annotations.Nullable;
 final class ClockWatch {
   private static final int TIMEKEEPERS = 2;
   private static final long LOOK_MILLIS = 100;
+  private static final int RELEASED_KEPT = 100;
 
   /** While too few answer, it dials one store more after each such wait. */
   private static final long WIDEN_MILLIS = 500;
@@ -51,6 +54,7 @@ final class ClockWatch {
   private final Supplier<@Nullable Provenance> source;
   private final Redialer<TimekeeperLink> timekeepers;
   private final Map<String, RunClock> runs = new LinkedHashMap<>();
+  private final List<String> released = new ArrayList<>();
 
   /** Null if the histories are not from a clock, and then there is nothing to watch. */
   private @Nullable Provenance latest;
@@ -88,13 +92,17 @@ final class ClockWatch {
     RunClock watched = watch(run);
     if (watched != null && creation != null) {
       watched.wasSeen(sightingsSince(creation));
+      watched.recordsBegin(creation.wallMicros());
     }
   }
 
   /** Reports the loss again with the time of this boot, once that time has been checked. */
-  void killedByReboot(ClusterView.@Nullable Run run, RunFacts.Loss loss) {
+  void killedByReboot(
+      ClusterView.@Nullable Run run, RunFacts.Loss loss, Spools.@Nullable Creation creation) {
     RunClock watched = watch(run);
     if (watched != null) {
+      // The earlier boot can no longer say for how long its clock went uncompared.
+      watched.recordsBegin(creation == null ? Clocks.FOREVER : creation.wallMicros());
       watched.date(loss);
     }
   }
@@ -126,10 +134,12 @@ final class ClockWatch {
     return since;
   }
 
-  /** Whether the run's other hosts are held to this clock, and the ledger has been told so. */
+  /**
+   * Whether the run's other hosts are being held to this clock, and the ledger has been told so.
+   */
   boolean isCheckedIn(String run) {
     RunClock watched = runs.get(run);
-    return latest == null || (watched != null && watched.hasReported());
+    return latest == null || (watched != null && watched.isChecked());
   }
 
   /**
@@ -145,7 +155,23 @@ final class ClockWatch {
     return watched.giveAccount();
   }
 
+  /**
+   * The host has no more to ship or say in this run. A timekeeper that has restarted is still given
+   * a reading, so that a host which returns late has one to be held to.
+   */
+  void release(String run) {
+    if (runs.remove(run) != null) {
+      released.add(run);
+      released.subList(0, Math.max(0, released.size() - RELEASED_KEPT)).clear();
+    }
+  }
+
+  List<String> released() {
+    return released;
+  }
+
   void drop(String run) {
+    released.remove(run);
     runs.remove(run);
   }
 
@@ -172,6 +198,11 @@ final class ClockWatch {
     }
   }
 
+  /** Whether they include those that every host asks while no node is down. */
+  boolean areTheUsualTimekeepers(Set<TimekeeperLink> links) {
+    return timekeepers.links().stream().limit(TIMEKEEPERS).allMatch(links::contains);
+  }
+
   private boolean isAwaited(TimekeeperLink link) {
     for (RunClock run : runs.values()) {
       if (!run.wasComparedBy(link)) {
@@ -182,12 +213,17 @@ final class ClockWatch {
   }
 
   private void dial(List<Address> stores) {
+    if (hasFirstTimekeepersOf(stores)) {
+      widenAtMillis = clock.millis() + WIDEN_MILLIS;
+      return;
+    }
     List<Address> wanted = new ArrayList<>();
     int up = 0;
     for (Address store : stores.subList(0, Math.min(dialled, stores.size()))) {
       if (up < TIMEKEEPERS) {
         wanted.add(store);
-        up += timekeepers.upTo(store) == null ? 0 : 1;
+        TimekeeperLink link = timekeepers.upTo(store);
+        up += link == null || link.isSilent() ? 0 : 1;
       }
     }
     dialled = Math.max(TIMEKEEPERS, wanted.size());
@@ -198,6 +234,16 @@ final class ClockWatch {
       dialled++;
     }
     timekeepers.keep(wanted);
+  }
+
+  private boolean hasFirstTimekeepersOf(List<Address> stores) {
+    List<TimekeeperLink> links = timekeepers.links();
+    boolean has = links.size() == Math.min(TIMEKEEPERS, stores.size());
+    for (int i = 0; has && i < links.size(); i++) {
+      TimekeeperLink link = links.get(i);
+      has = link.address.equals(stores.get(i)) && link.isUp() && !link.isSilent();
+    }
+    return has;
   }
 
   void lookForJump() {
@@ -216,6 +262,7 @@ final class ClockWatch {
     latest = wasSet ? now : new Provenance(now.machine(), now.spool(), latest.bootMicros());
     if (wasSet) {
       jumps = jumps.with(List.of(before, lastLook)).recent();
+      released.clear();
       runs.values().forEach(run -> run.clockWasSet(before));
       timekeepers.links().forEach(TimekeeperLink::clockWasSet);
     }
@@ -235,15 +282,16 @@ final class ClockWatch {
     return timekeepers.links().stream().filter(TimekeeperLink::isUp).toList();
   }
 
-  /** The runs whose pages must wait, since the ledger lacks something of their clock. */
+  /** The runs whose pages must wait for a comparison, or for the ledger to hear of one. */
   Set<String> heldRuns() {
     if (!runs.isEmpty()) {
       lookForJump();
     }
-    Set<String> held = new HashSet<>();
+    Set<String> held = Set.of();
     for (RunClock run : runs.values()) {
       run.reportIfDue();
       if (run.holdsBackPages()) {
+        held = held.isEmpty() ? new HashSet<>() : held;
         held.add(run.name);
       }
     }
@@ -266,18 +314,24 @@ final class ClockWatch {
     return new Message.ClockQuestion(host, provenance().host(), reading, runNames);
   }
 
-  List<String> runsToCompare(TimekeeperLink link) {
-    return runs.values().stream()
-        .sorted(Comparator.comparing(run -> run.wasComparedBy(link)))
+  /** {@code owed} are released runs. */
+  List<String> runsToCompare(TimekeeperLink link, List<String> owed) {
+    Stream<String> watched =
+        runs.values().stream()
+            .sorted(
+                Comparator.comparing((RunClock run) -> run.wasComparedBy(link))
+                    .thenComparingLong(RunClock::coveredUntilMillis))
+            .map(run -> run.name);
+    return Stream.concat(watched, owed.stream().filter(released::contains))
+        .distinct()
         .limit(Message.MAX_RUNS)
-        .map(run -> run.name)
         .toList();
   }
 
-  void compared(TimekeeperLink link, long timekeeper, ClockDifference difference) {
+  void compared(TimekeeperLink link, TimekeeperLink.Comparison by, ClockDifference difference) {
     RunClock run = runs.get(difference.run());
     if (run != null) {
-      run.compared(link, timekeeper, difference);
+      run.compared(link, by, difference);
     }
   }
 }

@@ -21,8 +21,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Holds a host's clock to one run's tolerance. It tells the ledger how the clock was set, and when
- * a breach begins and ends, before any page that depends on that. Only what is proved is a breach.
+ * Holds a host's clock to one run's tolerance. Pages go only while a recent comparison covers them.
+ * Before any that depends on it, the ledger is told how the clock was set, when a breach begins and
+ * ends, and for how long no comparison covered the clock.
  */
 final class RunClock {
   private static final Logger LOG = LoggerFactory.getLogger(RunClock.class);
@@ -35,6 +36,9 @@ final class RunClock {
 
   private static final long SECOND_ANSWER_MILLIS = 2_000;
 
+  /** If the shipper is killed, its clock counts as uncovered since its last report. */
+  private static final long CHECK_IN_MILLIS = 60_000;
+
   /** Those who share a clock almost always have its time of boot in one such span. */
   private static final long BOOT_SPAN_MICROS = 100_000;
 
@@ -44,7 +48,7 @@ final class RunClock {
   private final Clock clock;
   private final long toleranceMicros;
 
-  /** The links that have compared it since the clock was last set. */
+  /** The links that have compared it since the clock was last set, or came back. */
   private final Set<TimekeeperLink> comparedBy = new HashSet<>();
 
   /** When each link last proved that the tolerance held. */
@@ -56,6 +60,11 @@ final class RunClock {
   private ClockSettings settings;
   private int referencesReported;
   private long uncomparedSinceMillis;
+  private long coveredUntilMillis = Long.MIN_VALUE;
+  private long comparedAtMicros = Clocks.FOREVER;
+
+  /** The earliest record that no comparison covered, and that the ledger has yet to hear of. */
+  private long uncoveredSinceMicros = Clocks.FOREVER;
 
   /** The clock's time of boot when it was last compared. */
   private long bootMicros;
@@ -67,20 +76,15 @@ final class RunClock {
 
   private long reportedMarginMicros;
   private long reportedSpool;
+  private long reportedAtMillis;
   private long breachId;
   private long calmSinceMillis;
   private boolean calmIsDue = true;
   private boolean accountIsDue = true;
-  private boolean wasCompared;
   private boolean metAnother;
 
-  /** It was set after it met another, and has agreed with none since. */
-  private boolean awaitsAgreement;
-
-  /** Its breach lasts for that reason alone. Only the ledger knows if any host is left to meet. */
-  private boolean isSteady;
-
-  private long foundAtMillis;
+  /** It was away, and any store may answer first. The others' readings are at the usual ones. */
+  private boolean isBack;
 
   /** It has found something that pages must wait for, and has yet to report it. */
   private boolean hasNews = true;
@@ -100,11 +104,9 @@ final class RunClock {
   /** It was set between that look and the last. */
   void clockWasSet(Sighting before) {
     wasSeen(List.of(before, watch.lastLook().asJustSet()));
-    comparedBy.clear();
-    uncomparedSinceMillis = clock.millis();
+    compareAfresh();
     long jump = watch.provenance().bootMicros() - bootMicros;
     if (ClockSettings.isBreach(jump, toleranceMicros)) {
-      awaitsAgreement = metAnother;
       // A clock that has been compared with no other may have been wrong until now.
       breached(
           metAnother ? before.wallMicros() : -Clocks.FOREVER,
@@ -114,10 +116,22 @@ final class RunClock {
     reportIfDue();
   }
 
+  private void compareAfresh() {
+    comparedBy.clear();
+    uncomparedSinceMillis = clock.millis();
+  }
+
   void wasSeen(List<Sighting> sightings) {
     List<ClockSettings.Change> known = settings.changes();
     settings = settings.with(sightings);
     hasNews |= !settings.changes().equals(known);
+  }
+
+  /** The host may have records from this time on. */
+  void recordsBegin(long wallMicros) {
+    if (referencesReported == 0) {
+      uncoveredSinceMicros = Math.min(uncoveredSinceMicros, wallMicros);
+    }
   }
 
   /** Its process was dead by this boot. */
@@ -131,52 +145,69 @@ final class RunClock {
     hasNews |= breach != null && reportedSpool != watch.spool.getAsLong();
   }
 
-  void compared(TimekeeperLink link, long timekeeper, ClockDifference difference) {
-    calmSinceMillis = wasCompared ? calmSinceMillis : clock.millis();
-    wasCompared = true;
+  void compared(TimekeeperLink link, TimekeeperLink.Comparison by, ClockDifference difference) {
+    if (difference.leastMicros() > toleranceMicros) {
+      differed(link, difference);
+    }
+    if (clock.millis() > by.coversUntilMillis()) {
+      return;
+    }
+    cover(by);
     metAnother |= difference.mostMicros() > 0;
     comparedBy.retainAll(watch.links());
     soundAtMicros.keySet().retainAll(watch.links());
     comparedBy.add(link);
+    isBack &= isPatient() && !watch.areTheUsualTimekeepers(comparedBy);
     Provenance own = watch.provenance();
     bootMicros = own.bootMicros();
     references.add(own.machine() + bootMicros / BOOT_SPAN_MICROS);
-    references.add(timekeeper);
-    if (difference.leastMicros() > toleranceMicros) {
-      Long sound = soundAtMicros.get(link);
-      breached(
-          sound == null ? -Clocks.FOREVER : sound - READING_AGE_MICROS,
-          difference.mostMicros(),
-          "the clocks of host \"%s\" and host \"%s\" differed by at least %s"
-              .formatted(
-                  watch.host,
-                  difference.otherHost(),
-                  ClockSettings.inMillis(difference.leastMicros())));
-    } else if (breach == null && difference.mostMicros() <= toleranceMicros) {
+    references.add(by.timekeeper());
+    if (breach == null && difference.mostMicros() <= toleranceMicros) {
       soundAtMicros.put(link, watch.lastLook().wallMicros());
     }
-    awaitsAgreement &= difference.mostMicros() == 0 || difference.leastMicros() > toleranceMicros;
-    if (awaitsAgreement) {
-      // An answer that met nobody shows nothing of the new setting.
-      calmSinceMillis = clock.millis();
-      if (!isSteady && clock.millis() - foundAtMillis >= CALM_MILLIS) {
-        isSteady = true;
-        hasNews = true;
-      }
-    }
+    boolean checksIn = metAnother && clock.millis() - reportedAtMillis >= CHECK_IN_MILLIS;
     if (calmIsDue && clock.millis() - calmSinceMillis >= CALM_MILLIS) {
       reportCalm();
-    } else if (hasNews || (breach == null && referencesReported < references.size())) {
+    } else if (hasNews || checksIn || (breach == null && referencesReported < references.size())) {
       report(breach, false);
     }
+  }
+
+  private void cover(TimekeeperLink.Comparison by) {
+    if (!isCovered()) {
+      uncoveredSinceMicros = Math.min(uncoveredSinceMicros, comparedAtMicros);
+      hasNews = true;
+      calmSinceMillis = clock.millis();
+      isBack = referencesReported > 0;
+      compareAfresh();
+    }
+    coveredUntilMillis = Math.max(coveredUntilMillis, by.coversUntilMillis());
+    comparedAtMicros = watch.lastLook().wallMicros();
+  }
+
+  private boolean isPatient() {
+    return clock.millis() < uncomparedSinceMillis + SECOND_ANSWER_MILLIS;
+  }
+
+  private boolean isCovered() {
+    return clock.millis() <= coveredUntilMillis;
+  }
+
+  private void differed(TimekeeperLink link, ClockDifference difference) {
+    Long sound = soundAtMicros.get(link);
+    breached(
+        sound == null ? -Clocks.FOREVER : sound - READING_AGE_MICROS,
+        difference.mostMicros(),
+        "the clocks of host \"%s\" and host \"%s\" differed by at least %s"
+            .formatted(
+                watch.host,
+                difference.otherHost(),
+                ClockSettings.inMillis(difference.leastMicros())));
   }
 
   private void breached(long sinceWallMicros, long byMicros, String cause) {
     calmIsDue = true;
     calmSinceMillis = clock.millis();
-    foundAtMillis = clock.millis();
-    hasNews |= isSteady;
-    isSteady = false;
     marginMicros = Math.max(marginMicros, byMicros);
     hasNews |= marginMicros > reportedMarginMicros;
     // Each change has the checkers start again, so the start leaves room for the difference to
@@ -200,14 +231,13 @@ final class RunClock {
         breach == null ? null : new Clocks.Breach(breach.fromMicros(), toMicros, breach.cause()),
         true);
     calmIsDue = false;
-    isSteady = false;
     breach = null;
     marginMicros = 0;
   }
 
-  /** The first report waits for a comparison, so that it has references. */
+  /** The ledger takes a report to show that the clock was covered just then. */
   void reportIfDue() {
-    if (hasNews && wasCompared) {
+    if (hasNews && isCovered()) {
       report(breach, false);
     }
   }
@@ -220,9 +250,12 @@ final class RunClock {
     referencesReported = references.size();
     reportedMarginMicros = 2 * marginMicros;
     reportedSpool = watch.spool.getAsLong();
+    reportedAtMillis = clock.millis();
     var keys = List.of(watch.provenance().host(), Provenance.ANY_NAMED_HOST);
     var account =
-        new ClockAccount(reportedSpool, keys, settings, reportedMarginMicros, calm || isSteady);
+        new ClockAccount(
+            reportedSpool, keys, settings, reportedMarginMicros, calm, uncoveredSinceMicros);
+    uncoveredSinceMicros = Clocks.FOREVER;
     settings = settings.recent();
     watch.requests.accept(
         new HostRequest.ReportClock(
@@ -236,22 +269,29 @@ final class RunClock {
     undated.clear();
   }
 
-  boolean hasReported() {
-    return wasCompared;
+  boolean isChecked() {
+    return isCovered() && !isBack && !hasNews;
   }
 
   boolean wasComparedBy(TimekeeperLink link) {
     return comparedBy.contains(link);
   }
 
+  /** The runs that have waited longest go first, if one question cannot name them all. */
+  long coveredUntilMillis() {
+    return coveredUntilMillis;
+  }
+
   boolean holdsBackPages() {
-    return hasNews || uncommittedNews > 0;
+    return !isChecked() || uncommittedNews > 0;
   }
 
   /** As {@link ClockWatch#giveAccount}. */
   boolean giveAccount() {
-    boolean patient = clock.millis() < uncomparedSinceMillis + SECOND_ANSWER_MILLIS;
-    if (comparedBy.isEmpty() || (patient && !comparedBy.containsAll(watch.links()))) {
+    if (!isCovered()
+        || isBack
+        || comparedBy.isEmpty()
+        || (isPatient() && !comparedBy.containsAll(watch.links()))) {
       return false;
     }
     if (accountIsDue || hasNews || referencesReported < references.size()) {

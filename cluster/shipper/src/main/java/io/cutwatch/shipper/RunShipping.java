@@ -160,7 +160,7 @@ final class RunShipping {
     }
     if (shipment.isLost()) {
       dispatcher.clockWatch.killedByReboot(
-          dispatcher.views.run(name), reportLoss(shipment, REBOOT));
+          dispatcher.views.run(name), reportLoss(shipment, REBOOT), spool.creation());
     }
     return shipment;
   }
@@ -266,7 +266,7 @@ final class RunShipping {
       archiveDeleted = archiveDeleted || (!markListed && spools.deleteSomeArchived());
       listEndings();
       if (isDone()) {
-        dispatcher.clockWatch.drop(name);
+        dispatcher.clockWatch.release(name);
       }
       return;
     }

@@ -188,7 +188,7 @@ public interface Spools {
   interface History {
     String process();
 
-    /** Null if it is not known, or was in an earlier boot. */
+    /** Null if it is not known. */
     default @Nullable Creation creation() {
       return null;
     }

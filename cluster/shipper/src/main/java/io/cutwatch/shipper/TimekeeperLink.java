@@ -15,16 +15,26 @@ import org.jspecify.annotations.Nullable;
  * Round trips to one timekeeper, on a link that no pages hold up. One question is open at a time.
  */
 final class TimekeeperLink extends DialledLink {
+  /** A timekeeper has compared a reading, which vouches for the clock until then. */
+  record Comparison(long timekeeper, long coversUntilMillis) {}
+
   private static final long PERIOD_MILLIS = 1_000;
 
   /** While a clock is slewed, only readings that are close in time can be compared well. */
   private static final long SHORTEST_PERIOD_MILLIS = 50;
+
+  /** Each answer is about the trip before, so a reading must last for over two periods. */
+  private static final long COVER_MILLIS = 4_000;
 
   /** The first round trips are slow, so a reading counts only after so many in a row. */
   private static final int WARM_UP_TRIPS = 8;
 
   private final ClockWatch watch;
   private final Clock clock;
+
+  /** The runs that were released before this link was made, until it has sent a reading. */
+  private List<String> owed;
+
   private @Nullable ClockReading reading;
   private @Nullable ClockOffset offset;
   private int tripsToWarmUp = WARM_UP_TRIPS;
@@ -33,6 +43,14 @@ final class TimekeeperLink extends DialledLink {
   private long askedAtMillis;
   private long askedAtWallMicros;
 
+  /** When the trip began that gave the reading. A pause or a cut may have held it up since. */
+  private long readAtMillis;
+
+  private long lastTripMillis;
+
+  /** How long the quicker of the last two trips took. */
+  private long usualTripMillis;
+
   /** The open question has a reading from before the clock was set. */
   private boolean overtaken;
 
@@ -40,6 +58,7 @@ final class TimekeeperLink extends DialledLink {
     super(dialer, address);
     this.watch = watch;
     this.clock = clock;
+    owed = List.copyOf(watch.released());
     ask();
   }
 
@@ -58,12 +77,22 @@ final class TimekeeperLink extends DialledLink {
 
   private void ask() {
     asking = true;
-    boolean warm = tripsToWarmUp == 0;
+    boolean warm = tripsToWarmUp == 0 && clock.millis() <= coversUntilMillis();
     Message question =
-        watch.question(warm ? reading : null, warm ? watch.runsToCompare(this) : List.of());
+        watch.question(warm ? reading : null, warm ? watch.runsToCompare(this, owed) : List.of());
+    owed = warm ? List.of() : owed;
     askedAtMillis = clock.millis();
     askedAtWallMicros = clock.wallMicros();
     link.send(question);
+  }
+
+  private long coversUntilMillis() {
+    return readAtMillis + COVER_MILLIS + 2 * usualTripMillis;
+  }
+
+  /** It has not answered for a while, though its link is up. */
+  boolean isSilent() {
+    return asking && clock.millis() - askedAtMillis > PERIOD_MILLIS + 2 * usualTripMillis;
   }
 
   @Override
@@ -94,12 +123,17 @@ final class TimekeeperLink extends DialledLink {
     long aheadMicros = reading.lowMicros() + errorMicros + answer.micros() - answer.wallMicros();
     offset = new ClockOffset(address.nodeOfStore().toString(), aheadMicros, errorMicros);
     asking = false;
+    long tripMillis = clock.millis() - askedAtMillis;
+    usualTripMillis = Math.min(tripMillis, lastTripMillis);
+    lastTripMillis = tripMillis;
+    var comparison = new Comparison(answer.timekeeper(), coversUntilMillis());
+    readAtMillis = askedAtMillis;
     if (!overtaken) {
-      answer.differences().forEach(each -> watch.compared(this, answer.timekeeper(), each));
+      answer.differences().forEach(each -> watch.compared(this, comparison, each));
     }
     overtaken = false;
-    if (tripsToWarmUp > 0) {
-      tripsToWarmUp--;
+    if (tripsToWarmUp > 0 || clock.millis() > comparison.coversUntilMillis()) {
+      tripsToWarmUp = Math.max(0, tripsToWarmUp - 1);
       ask();
     }
   }

@@ -2,55 +2,20 @@ package io.cutwatch.shipper;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cutwatch.history.Provenance;
 import io.cutwatch.model.ClockJump;
-import io.cutwatch.model.ClockSettings;
 import io.cutwatch.model.Clocks;
 import io.cutwatch.model.Clocks.Breach;
-import io.cutwatch.store.Timekeeper;
-import io.cutwatch.wire.Address;
-import io.cutwatch.wire.Clock;
-import io.cutwatch.wire.ClusterView;
-import io.cutwatch.wire.HostRequest;
-import io.cutwatch.wire.Link;
-import io.cutwatch.wire.Message;
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.PriorityQueue;
-import java.util.Queue;
-import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.function.Consumer;
-import java.util.function.LongSupplier;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Real watches and timekeepers, with simulated clocks and links. The tolerance is 10 ms. */
-class ClockWatchTest {
-  private static final long SECOND = 1_000_000;
-  private static final long EPOCH = 1_800_000_000 * SECOND;
-  private static final ClusterView.Run RUN =
-      new ClusterView.Run("r", ClusterView.RunState.RUNNING, List.of());
-  private static final ClusterView VIEW = new ClusterView("c", 1, List.of(), List.of(RUN));
-
-  private record Task(long dueMicros, long order, Runnable work) {}
-
-  private final Queue<Task> tasks =
-      new PriorityQueue<>(Comparator.comparingLong(Task::dueMicros).thenComparingLong(Task::order));
-  private final List<Node> nodes = IntStream.range(0, 4).mapToObj(Node::new).toList();
-  private final List<Host> hosts = new ArrayList<>();
-  private LongSupplier delayMicros = () -> 200;
-  private long nowMicros;
-  private long tasksMade;
-
+/** What a shipper reports of its clock. */
+class ClockWatchTest extends ClockFixture {
   @Test
   void clocksWithinTheToleranceAreNoBreachWhateverTheNodesShow() {
     Host one = new Host("one", 0).inRun();
@@ -155,60 +120,6 @@ class ClockWatchTest {
       Breach ended = host.breaches().get(host.breaches().size() - 1);
       assertThat(ended.fromMicros() - EPOCH).isBetween(50 * SECOND, 80 * SECOND);
       assertThat(ended.toMicros() - EPOCH).isBetween(200 * SECOND, 230 * SECOND);
-    }
-  }
-
-  @Test
-  void theBreachOfAClockThatWasSetLastsUntilItAgreesWithAnother() {
-    Host set = new Host("set", 0).inRun();
-    Host away = new Host("away", 0).inRun();
-    pass(10 * SECOND);
-    hosts.remove(away);
-    pass(10 * SECOND);
-    set.aheadMicros = 2 * SECOND;
-    pass(20 * SECOND);
-    set.aheadMicros = 0;
-    pass(20 * SECOND);
-    assertThat(set.breaches()).isNotEmpty().allMatch(breach -> breach.contains(Clocks.FOREVER));
-
-    new Host("away", 0).inRun();
-    pass(10 * SECOND);
-
-    assertThat(set.breaches()).last().matches(breach -> !breach.contains(EPOCH + 90 * SECOND));
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "Agreement with any one host ends the breach of a clock that was set",
-      withExceptions = AssertionError.class)
-  void twoClocksThatAreSetAlikeStayInABreachWhileAThirdIsAway() {
-    List<Host> set = List.of(new Host("one", 0).inRun(), new Host("two", 0).inRun());
-    Host away = new Host("away", 0).inRun();
-    pass(10 * SECOND);
-    hosts.remove(away);
-    pass(10 * SECOND);
-    set.forEach(host -> host.aheadMicros = 2 * SECOND);
-    pass(20 * SECOND);
-
-    assertThat(breaches()).allMatch(breach -> breach.contains(Clocks.FOREVER));
-  }
-
-  @Test
-  void aClockThatWasSetSaysWhenItWaitsOnlyForAgreement() {
-    Host set = new Host("set", 0).inRun();
-    Host gone = new Host("gone", 0).inRun();
-    pass(10 * SECOND);
-    hosts.remove(gone);
-    pass(10 * SECOND);
-
-    for (int step = 0; step < 2; step++) {
-      set.reports.clear();
-      set.aheadMicros += 2 * SECOND;
-      pass(2 * SECOND);
-      assertThat(set.reports).isNotEmpty().noneMatch(report -> report.account().calm());
-      pass(20 * SECOND);
-      assertThat(set.reports).filteredOn(report -> report.account().calm()).hasSize(1);
-      assertThat(set.breaches()).allMatch(breach -> breach.contains(Clocks.FOREVER));
     }
   }
 
@@ -396,161 +307,7 @@ class ClockWatchTest {
     assertThat(late.breaches()).first().matches(breach -> breach.contains(EPOCH));
   }
 
-  private void passWhileHeld(Host host) {
-    long limit = nowMicros + 10 * SECOND;
-    while (!host.watch.heldRuns().isEmpty()) {
-      assertThat(nowMicros).isLessThan(limit);
-      pass(100);
-    }
-  }
-
   private List<Breach> breaches() {
     return hosts.stream().flatMap(host -> host.breaches().stream()).toList();
-  }
-
-  private void pass(long micros) {
-    long end = nowMicros + micros;
-    while (!tasks.isEmpty() && tasks.element().dueMicros() <= end) {
-      Task task = tasks.remove();
-      nowMicros = task.dueMicros();
-      task.work().run();
-    }
-    nowMicros = end;
-  }
-
-  private void at(long dueMicros, Runnable work) {
-    tasks.add(new Task(dueMicros, tasksMade++, work));
-  }
-
-  private class Machine implements Clock {
-    long aheadMicros;
-    long monotonicAheadMicros;
-    long slewPerMillion;
-
-    @Override
-    public long millis() {
-      return micros() / 1_000;
-    }
-
-    @Override
-    public long micros() {
-      return nowMicros + monotonicAheadMicros + nowMicros * slewPerMillion / 1_000_000;
-    }
-
-    @Override
-    public long wallMicros() {
-      return EPOCH + nowMicros + aheadMicros;
-    }
-  }
-
-  /** Each has a wall clock that is hours from the others'. */
-  private final class Node extends Machine {
-    final Address address;
-    final Timekeeper timekeeper;
-    boolean down;
-
-    Node(int number) {
-      aheadMicros = (number + 1) * 3_600 * SECOND;
-      address = new Address("node", 10 + number);
-      timekeeper = new Timekeeper("node-" + number, this);
-    }
-  }
-
-  private final class Host extends Machine {
-    final List<HostRequest.ReportClock> reports = new ArrayList<>();
-    final ClockWatch watch;
-    Consumer<Runnable> ledger = Runnable::run;
-    long spoolRoot;
-
-    Host(String name, long ahead) {
-      aheadMicros = ahead;
-      watch =
-          new ClockWatch(
-              name,
-              () -> 1,
-              this,
-              () -> new Provenance(name.hashCode(), spoolRoot, wallMicros() - micros()),
-              ClockWatchTest.this::dial,
-              (request, onCommit) -> {
-                reports.add((HostRequest.ReportClock) request);
-                ledger.accept(onCommit);
-              });
-      hosts.add(this);
-      tick();
-    }
-
-    Host inRun() {
-      watch.spoolOpened(RUN, null);
-      return this;
-    }
-
-    private void tick() {
-      if (hosts.contains(this)) {
-        watch.tick(VIEW, nodes.stream().map(node -> node.address).toList());
-        at(nowMicros + 10_000, this::tick);
-      }
-    }
-
-    List<Breach> breaches() {
-      long tolerance = RUN.clockToleranceMicros();
-      return Stream.concat(
-              changes()
-                  .filter(it -> it.isUnseenBreach(tolerance))
-                  .map(it -> it.toBreach(watch.host, tolerance)),
-              reports.stream().map(HostRequest.ReportClock::breach).filter(Objects::nonNull))
-          .toList();
-    }
-
-    List<ClockJump> jumps() {
-      return changes().map(it -> it.toJump(watch.host, reports.get(0).account().keys())).toList();
-    }
-
-    private Stream<ClockSettings.Change> changes() {
-      return reports.stream().flatMap(it -> it.account().settings().changes().stream()).distinct();
-    }
-
-    Set<Long> references() {
-      assertThat(watch.giveAccount("r")).isTrue();
-      return new HashSet<>(reports.get(reports.size() - 1).references());
-    }
-  }
-
-  private Link dial(Address address, Link.Handler shipper) {
-    Node node = nodes.get(address.port() - 10);
-    End back = new End();
-    back.receiver = shipper::received;
-    End forth = new End();
-    forth.receiver =
-        first -> {
-          if (!node.down) {
-            back.send(new Message.Welcome("c", "member"));
-            forth.receiver = node.timekeeper.open(back, first)::received;
-          }
-        };
-    return forth;
-  }
-
-  private final class End implements Link {
-    Consumer<Message> receiver = message -> {};
-    private long lastDueMicros;
-
-    @Override
-    public void send(Message message) {
-      lastDueMicros = Math.max(lastDueMicros, nowMicros + delayMicros.getAsLong());
-      at(lastDueMicros, () -> receiver.accept(message));
-    }
-
-    @Override
-    public boolean isWritable() {
-      return true;
-    }
-
-    @Override
-    public void setReading(boolean reading) {}
-
-    @Override
-    public void close() {
-      receiver = message -> {};
-    }
   }
 }

@@ -31,10 +31,11 @@ final class HostReadings {
   /**
    * Keeps a host's reading, and compares it with those of the others that are no older than this.
    *
-   * @param sinceMicros {@link Long#MIN_VALUE} for a host that has just come
+   * @param arrives the host has just come, or come back
    * @return null if such a host cannot yet be compared with every other
    */
-  @Nullable ClockDifference compare(Host host, ClockReading reading, long sinceMicros) {
+  @Nullable ClockDifference compare(
+      Host host, ClockReading reading, long sinceMicros, boolean arrives) {
     int own = keep(host, reading);
     int furthest = own;
     long least = 0;
@@ -56,7 +57,7 @@ final class HostReadings {
           least = ours.leastDifference(theirs);
           furthest = other;
         }
-      } else if (ours == null && sinceMicros == Long.MIN_VALUE) {
+      } else if (ours == null && arrives) {
         return null; // Of two hosts, the one that came later waits.
       }
     }

@@ -12,7 +12,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,8 +50,8 @@ public final class Timekeeper {
   private final class Session implements Link.Handler {
     private final Link link;
 
-    /** The runs of the last question, in which it has been compared with hosts that had gone. */
-    private Set<String> compared = Set.of();
+    /** For the runs of the last question, the time of the reading that was last compared. */
+    private final Map<String, Long> comparedAtMicros = new HashMap<>();
 
     Session(Link link) {
       this.link = link;
@@ -74,15 +73,24 @@ public final class Timekeeper {
             differences.add(difference);
           }
         }
-        compared = differences.stream().map(ClockDifference::run).collect(Collectors.toSet());
+        comparedAtMicros.keySet().retainAll(Set.copyOf(question.runs()));
       }
       link.send(new Message.ClockAnswer(id, clock.micros(), clock.wallMicros(), differences));
     }
 
     private @Nullable ClockDifference compare(
         String run, HostReadings.Host host, ClockReading reading) {
-      long since = compared.contains(run) ? reading.atMicros() - PRESENT_MICROS : Long.MIN_VALUE;
-      return readingsByRun.computeIfAbsent(run, HostReadings::new).compare(host, reading, since);
+      long present = reading.atMicros() - PRESENT_MICROS;
+      long last = comparedAtMicros.getOrDefault(run, Long.MIN_VALUE);
+      // A host that was away has yet to meet all that have come or gone meanwhile.
+      ClockDifference difference =
+          readingsByRun
+              .computeIfAbsent(run, HostReadings::new)
+              .compare(host, reading, Math.min(last, present), last < present);
+      if (difference != null) {
+        comparedAtMicros.put(run, reading.atMicros());
+      }
+      return difference;
     }
 
     @Override

@@ -2,6 +2,7 @@ package io.cutwatch.model;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -14,8 +15,11 @@ import java.util.stream.Stream;
  * @param breaches in the order of their starts
  * @param jumps likewise. All are allowed for, unless {@link #ofHost} has left out those of other
  *     hosts
+ * @param uncompared the keys of hosts that have gone, and were never compared with those that
+ *     remain. Nobody knows their last times, so {@link #between} compares none of them
  */
-public record Clocks(long toleranceMicros, List<Breach> breaches, List<ClockJump> jumps) {
+public record Clocks(
+    long toleranceMicros, List<Breach> breaches, List<ClockJump> jumps, List<Long> uncompared) {
   /** Those of a trace, whose times are taken as they are written. */
   public static final Clocks EXACT = new Clocks(0, List.of());
 
@@ -24,6 +28,9 @@ public record Clocks(long toleranceMicros, List<Breach> breaches, List<ClockJump
 
   /** Later than any wall time, and still safe to add a duration to. */
   public static final long FOREVER = 1L << 61;
+
+  private static final Breach NEVER_COMPARED =
+      new Breach(-FOREVER, Long.MAX_VALUE, "two clocks were never compared");
 
   /**
    * A stretch in which the tolerance is not known to have held. It covers whatever any host's clock
@@ -67,6 +74,12 @@ public record Clocks(long toleranceMicros, List<Breach> breaches, List<ClockJump
   public Clocks {
     breaches = breaches.stream().sorted(Comparator.comparingLong(Breach::fromMicros)).toList();
     jumps = ClockJump.joined(jumps);
+    // Earlier releases stored none.
+    uncompared = List.copyOf(Objects.requireNonNullElse(uncompared, List.of()));
+  }
+
+  public Clocks(long toleranceMicros, List<Breach> breaches, List<ClockJump> jumps) {
+    this(toleranceMicros, breaches, jumps, List.of());
   }
 
   public Clocks(long toleranceMicros, List<Breach> breaches) {
@@ -81,6 +94,14 @@ public record Clocks(long toleranceMicros, List<Breach> breaches, List<ClockJump
             toleranceMicros,
             breaches,
             jumps.stream().filter(jump -> isAmong.test(jump.hosts())).toList());
+  }
+
+  /** For comparing the times of two hosts. Each says whether it is among some. */
+  public Clocks between(Predicate<List<Long>> one, Predicate<List<Long>> other) {
+    Clocks both = ofHost(one.or(other));
+    return one.test(uncompared) || other.test(uncompared)
+        ? new Clocks(toleranceMicros, List.of(NEVER_COMPARED), both.jumps)
+        : both;
   }
 
   /** Whether a time on one history is surely before a time on another, or surely not. */

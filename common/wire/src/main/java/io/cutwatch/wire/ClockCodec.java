@@ -4,6 +4,7 @@ import io.cutwatch.model.ClockAccount;
 import io.cutwatch.model.ClockSettings;
 import io.cutwatch.model.ClockSettings.Sighting;
 import io.cutwatch.model.Clocks;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The fields of the messages about clocks, for {@link MessageWriter} and {@link MessageReader}. */
@@ -63,6 +64,7 @@ final class ClockCodec {
                 .signed(s.bootMicros())
                 .flag(s.justSet()));
     out.signed(account.marginMicros()).flag(account.calm());
+    out.signed(Objects.requireNonNull(account.uncoveredSinceMicros()));
   }
 
   private static ClockAccount account(Decoder in) {
@@ -72,7 +74,8 @@ final class ClockCodec {
         new ClockSettings(
             in.list(() -> new Sighting(in.signed(), in.signed(), in.signed(), in.flag()))),
         in.signed(),
-        in.flag());
+        in.flag(),
+        in.signed());
   }
 
   private static void write(Clocks.Breach breach, Encoder out) {

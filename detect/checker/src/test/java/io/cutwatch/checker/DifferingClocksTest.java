@@ -184,6 +184,29 @@ class DifferingClocksTest {
     return verdictOf(run, a, b);
   }
 
+  @ParameterizedTest
+  @CsvSource({"one, GAP", "two, GAP", "three, DETECTED"})
+  void aHostThatLeftUncomparedIsComparedWithNoOther(String gone, Verdict expected) {
+    var clocks = new Clocks(10 * MS, List.of(), List.of(), List.of(Provenance.named(gone).host()));
+    for (String terms : FORMS) {
+      var run = new ScriptedRun(terms + " WITHIN 0ms");
+      assertThat(play(run, clocks, "two", 150 * MS)).as(terms).isEqualTo(expected);
+    }
+  }
+
+  /** It is set back by 20 s between the two intervals, which were really 70 s apart. */
+  @ParameterizedTest
+  @CsvSource({"one", "two"})
+  void aJumpOfEitherHostLiesBetweenTheirTimes(String set) {
+    var stretch = new Breach(5_000 * MS, 30_000 * MS, "set");
+    var jump = new ClockJump(stretch, 20_000 * MS, List.of(Provenance.named(set).host()));
+    for (String terms : FORMS) {
+      var run = new ScriptedRun(terms + " WITHIN 60s");
+      var clocks = new Clocks(10 * MS, List.of(), List.of(jump));
+      assertThat(play(run, clocks, "two", 50_000 * MS)).as(terms).isEqualTo(Verdict.GAP);
+    }
+  }
+
   @Test
   void noTakeoverIsAssumedInABreachAndOneHostIsNotAffected() {
     String condition = "up@a AND up@b WHILE ALIVE";

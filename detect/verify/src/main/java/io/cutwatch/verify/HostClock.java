@@ -28,6 +28,10 @@ record HostClock(Provenance provenance, boolean checked, Clocks clocks) {
     return clocks.ofHost(provenance::isAmong);
   }
 
+  Clocks viewWith(HostClock other) {
+    return clocks.between(provenance::isAmong, other.provenance::isAmong);
+  }
+
   Distance distanceTo(HostClock other) {
     if (provenance.isSameHost(other.provenance)) {
       return Distance.SAME_HOST;
@@ -37,12 +41,12 @@ record HostClock(Provenance provenance, boolean checked, Clocks clocks) {
 
   /** The least that this clock may have shown, so long after that time. */
   long earliest(WallTime time, long laterByMicros) {
-    return time.clock().ownView().earliest(time.micros(), laterByMicros, distanceTo(time.clock()));
+    return viewWith(time.clock()).earliest(time.micros(), laterByMicros, distanceTo(time.clock()));
   }
 
   /** The most that it may have shown. */
   long latest(WallTime time, long laterByMicros) {
-    return time.clock().ownView().latest(time.micros(), laterByMicros, distanceTo(time.clock()));
+    return viewWith(time.clock()).latest(time.micros(), laterByMicros, distanceTo(time.clock()));
   }
 
   /** Whether this clock showed one time before the other clock showed another, in real time. */
@@ -51,6 +55,6 @@ record HostClock(Provenance provenance, boolean checked, Clocks clocks) {
         && other.checked
         && wall != NO_WALL
         && otherWall != NO_WALL
-        && other.ownView().order(wall, otherWall, distanceTo(other)) == Clocks.Order.BEFORE;
+        && viewWith(other).order(wall, otherWall, distanceTo(other)) == Clocks.Order.BEFORE;
   }
 }

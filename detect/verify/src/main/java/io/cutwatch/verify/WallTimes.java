@@ -307,7 +307,9 @@ final class WallTimes implements WallOverlap.Hosts {
   @Override
   public Clocks.Order order(CutEntry entry, long wall, CutEntry other, long otherWall) {
     HostClock theirs = clockOf(other);
-    return theirs.ownView().order(wall, otherWall, clockOf(entry).distanceTo(theirs));
+    return theirs
+        .viewWith(clockOf(entry))
+        .order(wall, otherWall, clockOf(entry).distanceTo(theirs));
   }
 
   /** Gives its {@link WallOverlap#unsettled} entries their ends. Only those must have been read. */

@@ -26,7 +26,7 @@ public final class RealTime {
         && hasClock(other.timeline(), other.earliestWall())
         && other
                 .timeline()
-                .ownView(run.clocks())
+                .viewWith(one.timeline(), run.clocks())
                 .order(
                     one.latestWall(),
                     other.earliestWall(),
@@ -50,7 +50,7 @@ public final class RealTime {
       return NO_WALL;
     }
     return process
-            .ownView(run.clocks())
+            .viewWith(point.timeline(), run.clocks())
             .latest(point.latestWall(), 0, point.timeline().distanceTo(process))
         + 1;
   }

@@ -18,10 +18,14 @@ final class SavedClocks {
     clocks.breaches().forEach(breach -> save(breach, out));
     out.put(clocks.jumps().size());
     for (ClockJump jump : clocks.jumps()) {
-      long[] hosts = jump.hosts().stream().mapToLong(Long::longValue).toArray();
       save(jump.stretch(), out);
-      out.put(jump.sizeMicros()).put(hosts, hosts.length);
+      save(jump.hosts(), out.put(jump.sizeMicros()));
     }
+    save(clocks.uncompared(), out);
+  }
+
+  private static void save(List<Long> hosts, Saver out) {
+    out.put(hosts.stream().mapToLong(Long::longValue).toArray(), hosts.size());
   }
 
   private static void save(Breach breach, Saver out) {
@@ -36,10 +40,13 @@ final class SavedClocks {
     }
     List<ClockJump> jumps = new ArrayList<>();
     for (int left = in.nextInt(); left > 0; left--) {
-      jumps.add(
-          new ClockJump(breach(in), in.nextLong(), Arrays.stream(in.nextLongs()).boxed().toList()));
+      jumps.add(new ClockJump(breach(in), in.nextLong(), hosts(in)));
     }
-    return new Clocks(tolerance, breaches, jumps);
+    return new Clocks(tolerance, breaches, jumps, hosts(in));
+  }
+
+  private static List<Long> hosts(Loader in) {
+    return Arrays.stream(in.nextLongs()).boxed().toList();
   }
 
   private static Breach breach(Loader in) {

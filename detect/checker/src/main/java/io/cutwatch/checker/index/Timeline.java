@@ -227,6 +227,13 @@ public final class Timeline extends IndexedRecords {
     return clocks.ofHost(provenance::isAmong);
   }
 
+  /** The run's clocks, for comparing a time of this history with one of the other. */
+  public Clocks viewWith(Timeline other, Clocks clocks) {
+    return clocks.jumps().isEmpty() && clocks.uncompared().isEmpty()
+        ? clocks
+        : clocks.between(provenance::isAmong, other.provenance::isAmong);
+  }
+
   /** Equal for the histories of one host. */
   public List<Long> host() {
     return List.of(provenance.machine(), provenance.spool());

@@ -7,11 +7,13 @@ import io.cutwatch.model.Clocks;
 public record Reading(Timeline process, long micros) {
   /** The least that the other history's clock may have shown, so long after this. */
   long earliestOn(Timeline other, long laterByMicros, Clocks clocks) {
-    return process.ownView(clocks).earliest(micros, laterByMicros, process.distanceTo(other));
+    return process
+        .viewWith(other, clocks)
+        .earliest(micros, laterByMicros, process.distanceTo(other));
   }
 
   /** The most that it may have shown. */
   long latestOn(Timeline other, long laterByMicros, Clocks clocks) {
-    return process.ownView(clocks).latest(micros, laterByMicros, process.distanceTo(other));
+    return process.viewWith(other, clocks).latest(micros, laterByMicros, process.distanceTo(other));
   }
 }

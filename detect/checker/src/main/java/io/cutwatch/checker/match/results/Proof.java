@@ -360,7 +360,7 @@ public final class Proof {
     public Clocks.Order order(CutEntry entry, long wall, CutEntry other, long otherWall) {
       Timeline theirs = timelineOf(run, other);
       return theirs
-          .ownView(run.clocks())
+          .viewWith(timelineOf(run, entry), run.clocks())
           .order(wall, otherWall, timelineOf(run, entry).distanceTo(theirs));
     }
   }
