@@ -1,5 +1,7 @@
 package io.cutwatch.properties;
 
+import io.cutwatch.checker.Overflow;
+import io.cutwatch.checker.index.Thresholds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.checker.Checker;
@@ -82,8 +84,12 @@ final class Host implements Findings {
   }
 
   private Checker start(byte[] checkpoint) {
+    long memoryBytes = memoryBytes();
+    long seed = random.nextLong();
+    Thresholds thresholds = Thresholds.USUAL.with(Staging.shortcuts(seed));
     var resources =
-        new Checker.Resources(this::read, scratch, memoryBytes(), runners.apply(random.nextLong()));
+        new Checker.Resources(
+            this::read, scratch, memoryBytes, runners.apply(seed), Overflow.NONE, thresholds);
     return checkpoint == null
         ? Checker.at(Base.START, resources, this)
         : Checker.restore(checkpoint, Base.START, resources, this);

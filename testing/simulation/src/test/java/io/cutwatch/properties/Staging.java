@@ -1,5 +1,6 @@
 package io.cutwatch.properties;
 
+import io.cutwatch.checker.index.Shortcuts;
 import io.cutwatch.checker.index.Thresholds;
 import io.cutwatch.oracle.Step;
 import io.cutwatch.probe.StampKind;
@@ -47,7 +48,23 @@ record Staging(
         random.nextInt(2, 5),
         random.nextInt(-1, 10),
         random.nextInt(1, 4),
-        10_000_000L << random.nextInt(8));
+        10_000_000L << random.nextInt(8),
+        Shortcuts.USUAL);
+  }
+
+  /** Each is as usual, off, or so low that a small run takes it. */
+  static Shortcuts shortcuts(long seed) {
+    Random random = Seeds.random(seed);
+    Shortcuts usual = Shortcuts.USUAL;
+    return new Shortcuts(
+        vary(random, usual.turnsBeforePrompt()),
+        vary(random, usual.turnsToShare()),
+        vary(random, usual.crowd()),
+        vary(random, usual.visitsToSort()));
+  }
+
+  private static int vary(Random random, int usual) {
+    return new int[] {0, 0, 1, 2, usual, Shortcuts.OFF}[random.nextInt(6)];
   }
 
   @Override

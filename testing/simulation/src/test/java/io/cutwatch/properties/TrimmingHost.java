@@ -111,7 +111,7 @@ final class TrimmingHost implements Findings {
       Recording recording,
       Consumer<Detection> detections,
       Thresholds thresholds) {
-    this.thresholds = thresholds;
+    this.thresholds = thresholds.with(Staging.shortcuts(scenario.toString().hashCode()));
     this.random = random;
     this.scenario = scenario;
     this.recording = recording;

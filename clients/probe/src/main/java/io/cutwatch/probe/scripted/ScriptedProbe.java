@@ -125,6 +125,11 @@ public final class ScriptedProbe {
     return copy;
   }
 
+  /** Copies a part of the history so far. */
+  public void read(int offset, byte[] into, int at, int length) {
+    sink.read(offset, into, at, length);
+  }
+
   private ScriptedProbe begin(String process, String host, int openBits) {
     probe.open(Texts.checkedName("process", process), host, null, openBits);
     return this;

@@ -1,5 +1,6 @@
 package io.cutwatch.checker.causality;
 
+import java.util.function.LongPredicate;
 import io.cutwatch.checker.index.Effort;
 import io.cutwatch.checker.index.Frontier;
 import io.cutwatch.checker.index.Hearers;
@@ -16,6 +17,9 @@ import java.util.Arrays;
  * <p>Two random sets among n processes meet when each has about the square root of n, where a
  * search from one end must reach nearly all n. So its cost depends little on the length of the
  * chain, or on how long each hop was queued.
+ *
+ * <p>Both sides rank by the time that is left, so neither gets past a hop that took nearly all of
+ * it. A search that does not end at once is therefore joined by a {@link PromptSearch}.
  */
 final class BidirectionalSearch {
   /** The records read so far hold no such chain. */
@@ -28,6 +32,7 @@ final class BidirectionalSearch {
   private static final int MAX_TURN_RECORDS = 96;
   private static final int RECORDS_PER_NEW_PROCESS = 16;
   private static final int TURN_EFFORT = 30;
+  private static final int PROMPT_STEPS_PER_TURN = 2;
   private static final long MAX_SPAN = 1L << 40;
 
   private static final int SIGN = Long.SIZE - 1;
@@ -39,6 +44,9 @@ final class BidirectionalSearch {
   private final Effort effort;
   private final Receives receives;
   private final Hearers hearers;
+  private final PromptSearch prompt;
+  private final int turnsBeforePrompt;
+  private final LongPredicate isInFuture = this::isInFuture;
 
   // The points from which each side has yet to search, by room. A mark says that a turn stopped
   // there.
@@ -66,7 +74,9 @@ final class BidirectionalSearch {
   /** No hearer has been missed so far. */
   private boolean forwardIsWhole;
 
-  BidirectionalSearch(RunIndex run, Effort effort) {
+  BidirectionalSearch(RunIndex run, Effort effort, PromptSearch prompt) {
+    this.prompt = prompt;
+    turnsBeforePrompt = run.thresholds().shortcuts().turnsBeforePrompt();
     this.run = run;
     this.effort = effort;
     frontier = run.frontier();
@@ -93,7 +103,12 @@ final class BidirectionalSearch {
       if (!hasNext(backward, BACK)) {
         return earliest == least ? NONE : GAVE_UP;
       }
-      long found = stepBack(records);
+      if (turn == turnsBeforePrompt) {
+        prompt.begin(from, time, earliest);
+      }
+      long found =
+          turn < turnsBeforePrompt ? 0 : timeBy(prompt.advance(PROMPT_STEPS_PER_TURN, isInFuture));
+      found = found == 0 ? stepBack(records) : found;
       if (found == 0 && hasNext(forward, FORTH)) {
         found = stepForth(records);
       } else if (found == 0 && forwardIsWhole) {
@@ -103,7 +118,18 @@ final class BidirectionalSearch {
         return found;
       }
     }
-    return GAVE_UP;
+    boolean isLastChance = mostTurns > maxTurns && maxTurns > turnsBeforePrompt;
+    return isLastChance ? timeBy(prompt.finish(isInFuture)) : GAVE_UP;
+  }
+
+  /** Whether the forward side has reached this {@link PackedPoint} word. */
+  private boolean isInFuture(long point) {
+    return meets(PackedPoint.time(point) - earliest, marks[2 * PackedPoint.timeline(point) + FORTH]);
+  }
+
+  /** The time of the target that a point in its future shows, or 0 for none. */
+  private long timeBy(long point) {
+    return point == 0 || PackedPoint.timeline(point) == target ? PackedPoint.time(point) : earliest;
   }
 
   private void begin(long earliestTime, long latestTime) {
@@ -162,7 +188,7 @@ final class BidirectionalSearch {
       int sender = PackedPoint.timeline(heard);
       long room = PackedPoint.time(heard) - earliest;
       if (meets(room, marks[2 * sender + FORTH])) {
-        return sender == target ? PackedPoint.time(heard) : earliest;
+        return timeBy(heard);
       }
       newProcesses += reach(backward, BACK, sender, room);
     }

@@ -41,6 +41,8 @@ public final class Cone {
   private final Frontier frontier;
   private final Effort effort;
   private final Receives receives;
+  private final ScannedPasts pasts;
+  private final int turnsToShare;
   private final long[] witnesses = new long[MAX_WITNESSES];
   private final LongConsumer following = this::follow;
   private final LongConsumer noting = this::note;
@@ -60,6 +62,8 @@ public final class Cone {
   private long newestPoint;
 
   private int turns;
+  private int unsharedTurns;
+  private ScannedPasts.@Nullable Past borrowed;
 
   /** Anything before this time may be in the cone, by way of records that a spool dropped. */
   private long droppedBefore;
@@ -67,8 +71,10 @@ public final class Cone {
   private @Nullable Timeline awaited;
   private @Nullable LongConsumer explorer;
 
-  /** The cones of one thread may share their {@code receives}. */
-  Cone(RunIndex run, Effort effort, Receives receives) {
+  /** The cones of one thread may share their {@code receives} and {@code pasts}. */
+  Cone(RunIndex run, Effort effort, Receives receives, ScannedPasts pasts) {
+    this.pasts = pasts;
+    turnsToShare = run.thresholds().shortcuts().turnsToShare();
     this.receives = receives;
     this.effort = effort;
     this.run = run;
@@ -86,6 +92,42 @@ public final class Cone {
     newestPoint = 0;
     turns = 0;
     droppedBefore = 0;
+    unsharedTurns = 0;
+    borrowed = null;
+  }
+
+  /** For the cone of just this {@link PackedPoint}. Only one that lacks no record is of use. */
+  void shareIfCostly(long point) {
+    if (unsharedTurns >= turnsToShare) {
+      unsharedTurns = 0;
+      if (Arrays.equals(reached, queued)) {
+        int timeline = PackedPoint.timeline(point);
+        long floor = unscanned.topNewest();
+        pasts.add(
+            new ScannedPasts.Past(timeline, PackedPoint.time(point), reached.clone(), floor),
+            borrowed);
+      }
+    }
+  }
+
+  private void borrow(long floor) {
+    ScannedPasts.Past past = pasts.bestFor(reached, floor);
+    for (int timeline = 0; past != null && timeline < reached.length; timeline++) {
+      follow(timeline, past.reached(timeline));
+    }
+    borrowed = past;
+  }
+
+  /** Leaves out what the borrowed past has of a stretch. Returns the time that the rest follows. */
+  private long skipBorrowed(int timeline, long after, long newest) {
+    long scanned = borrowed == null ? 0 : Math.min(newest, borrowed.reached(timeline));
+    if (borrowed == null || scanned <= Math.max(after, borrowed.floor)) {
+      return after;
+    }
+    if (borrowed.floor > after) {
+      unscanned.add(timeline, after, borrowed.floor);
+    }
+    return scanned;
   }
 
   /** Clears it, and frees what grew with the points that were added. */
@@ -356,6 +398,9 @@ public final class Cone {
 
   /** Scans the newest stretch for one turn, stopping at the time in question. */
   private void scanNewest(long floor) {
+    if (++unsharedTurns % (1 + turnsToShare / 8) == 0 && borrowed == null) {
+      borrow(floor);
+    }
     Timeline timeline = run.numbered(unscanned.topTimeline());
     long after = unscanned.topAfter();
     long newest = unscanned.topNewest();
@@ -367,7 +412,9 @@ public final class Cone {
       droppedBefore = Math.max(droppedBefore, timeline.breaks().lastMissing(newest));
     }
     int most = FIRST_TURN_RECORDS + 8 * turns;
-    if (timeline.peerCount() <= most && timeline.heardNothingBeyond(newest, reached)) {
+    after = skipBorrowed(timeline.number(), after, newest);
+    if (after == newest
+        || (timeline.peerCount() <= most && timeline.heardNothingBeyond(newest, reached))) {
       return;
     }
     receives.read(timeline.number(), Math.max(after, floor), newest, most);

@@ -16,6 +16,7 @@ public final class Cones {
   private final RunIndex run;
   private final Effort effort;
   private final Receives receives;
+  private final ScannedPasts pasts = new ScannedPasts();
 
   /** The last used first. */
   private final Cone[] cones = new Cone[KEPT];
@@ -30,11 +31,14 @@ public final class Cones {
 
   /** An empty cone, for the caller alone. */
   public Cone create() {
-    return new Cone(run, effort, receives);
+    return new Cone(run, effort, receives, pasts);
   }
 
   /** Good until a few other points have been asked for. Add nothing to it. */
   public Cone of(Timeline timeline, long time) {
+    if (cones[0] != null) {
+      cones[0].shareIfCostly(points[0]);
+    }
     long point = PackedPoint.of(timeline.number(), time);
     int at = 0;
     while (at < KEPT - 1 && cones[at] != null && points[at] != point) {
@@ -42,6 +46,7 @@ public final class Cones {
     }
     Cone cone = cones[at] == null ? create() : cones[at];
     if (cones[at] == null || points[at] != point) {
+      cone.shareIfCostly(points[at]);
       cone.clear();
       cone.add(timeline, time);
     }

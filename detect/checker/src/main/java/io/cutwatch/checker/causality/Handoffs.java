@@ -25,6 +25,8 @@ public final class Handoffs {
 
   private final RunIndex run;
   private final Landmarks landmarks;
+  private final Effort effort;
+  private final PromptSearch prompt;
   private final BidirectionalSearch search;
   private final Cones cones;
   private final RowPrefetch prefetch;
@@ -37,7 +39,9 @@ public final class Handoffs {
   private long[] answers = {};
 
   public Handoffs(RunIndex run, Effort effort) {
-    search = new BidirectionalSearch(run, effort);
+    this.effort = effort;
+    prompt = new PromptSearch(run, effort);
+    search = new BidirectionalSearch(run, effort, prompt);
     clockEntries = new ClockEntries(run, effort);
     this.run = run;
     landmarks = run.landmarks();
@@ -95,7 +99,9 @@ public final class Handoffs {
     boolean direct = run.frontier().isDirect(from);
     long found = direct ? search.find(from, time, target, least, turns) : GAVE_UP;
     if (found == GAVE_UP && (turns > QUICK_TURNS || !direct)) {
+      long before = effort.total();
       found = searchCone(run.numbered(from), time, run.numbered(target), least);
+      prompt.noteCone(effort.total() - before);
     }
     if (found > 0) {
       learn(from, time, target, found);

@@ -15,7 +15,13 @@ public record Thresholds(
     int partsToSkipAhead,
     int scoreToLogHolders,
     int proposalsToRemember,
-    long lingerNanos) {
+    long lingerNanos,
+    Shortcuts shortcuts) {
   /** A turn is a few milliseconds, and three overlaps in a row reach the score. */
-  public static final Thresholds USUAL = new Thresholds(200_000, 16, 24, 16, 10_000_000_000L);
+  public static final Thresholds USUAL = new Thresholds(200_000, 16, 24, 16, 10_000_000_000L, Shortcuts.USUAL);
+
+  public Thresholds with(Shortcuts others) {
+    return new Thresholds(
+        turnEffort, partsToSkipAhead, scoreToLogHolders, proposalsToRemember, lingerNanos, others);
+  }
 }

@@ -1,5 +1,10 @@
 package io.cutwatch.checker.longruns;
 
+import static io.cutwatch.checker.index.Shortcuts.OFF;
+import io.cutwatch.checker.scratch.Scratch;
+import io.cutwatch.checker.Overflow;
+import io.cutwatch.checker.index.Shortcuts;
+import io.cutwatch.checker.index.Thresholds;
 import static io.cutwatch.checker.longruns.Seeds.pick;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -36,11 +41,16 @@ final class Indexing {
   private final Shipping shipping;
   private final int ticksPerLook;
   private final boolean walks;
+  private final Thresholds thresholds;
   private long walkedTo = 1;
   private ScratchFile file;
 
   Indexing(long seed, int gaps) {
     random = new SplittableRandom(~seed);
+    var choices = new SplittableRandom(seed);
+    thresholds =
+        Thresholds.USUAL.with(
+            new Shortcuts(pick(choices, 0, 0, 3, OFF), pick(choices, 1, 16, 512, OFF), OFF, OFF));
     int ticks = pick(random, 3, LOOKS, LOOKS, 4_000);
     ticksPerLook = Math.max(1, ticks / LOOKS);
     traffic = new Traffic(seed, Seeds.kind(seed), pick(random, 4, 20, 100), 40_000, ticks, gaps);
@@ -100,16 +110,20 @@ final class Indexing {
     return pick(random, 1 << 16, 1 << 19, 32 << 20);
   }
 
+  private RunIndex newIndex(Scratch scratch) {
+    return new RunIndex(Base.START, shipping, scratch, anyMemory(), Overflow.NONE, thresholds);
+  }
+
   private void start(byte[] snapshot) {
     file = new ScratchFile(pages);
     Pager pager = file.newPager(1 << 16, new SpareMemory(0));
     if (snapshot == null) {
-      run = new RunIndex(Base.START, shipping, pager.newScratch(), anyMemory());
+      run = newIndex(pager.newScratch());
     } else {
       Loader in = new Loader(snapshot);
       assertThat(in.nextInt()).as("pagers").isOne();
       file.load(in);
-      run = new RunIndex(Base.START, shipping, pager.scratch(0), anyMemory());
+      run = newIndex(pager.scratch(0));
       run.load(in);
     }
     // Each timeline so gets its actor's number.

@@ -1,0 +1,15 @@
+package io.cutwatch.checker.index;
+
+/**
+ * How much work each shortcut waits for. Like all {@link Thresholds} these change no answer, and
+ * {@link #OFF} leaves a shortcut out.
+ *
+ * @param turnsBeforePrompt a search from both ends then follows prompt chains too
+ * @param turnsToShare a cone that has scanned for so long leaves what it found to later ones
+ * @param crowd so many rivals are worth setting aside behind a barrier
+ * @param visitsToSort a search of a family then sorts its keys by their numbers
+ */
+public record Shortcuts(int turnsBeforePrompt, int turnsToShare, int crowd, int visitsToSort) {
+  public static final int OFF = Integer.MAX_VALUE;
+  public static final Shortcuts USUAL = new Shortcuts(3, 512, 8, 8);
+}
