@@ -36,6 +36,43 @@ class LongFamiliesTest {
         (run, seed) -> new RetentionTest().agreesWithOracle(run, StampKind.DIRECT, seed));
   }
 
+  @Test
+  void twoOrdersAtOnceGiveTheOraclesAnswers() {
+    Seeds.check(
+        60,
+        LongFamiliesTest::versions,
+        (run, seed) -> {
+          WholeHistoryTest.agreesWithOracle(run, StampKind.DIRECT, seed);
+          new RetentionTest().agreesWithOracle(run, StampKind.DIRECT, seed);
+        });
+  }
+
+  /** Stores that seldom talk accept rising versions under rising tokens, and a few stale ones. */
+  private static Scenario versions(long seed) {
+    Random random = Seeds.random(seed);
+    List<Step> steps = new ArrayList<>();
+    long token = random.nextInt(3) * 1_000L - 1_010;
+    for (int version = 0; version < 60; version++) {
+      token += random.nextInt(3);
+      long used = token - (random.nextInt(15) == 0 ? random.nextInt(6) : 0);
+      String store = "w-" + random.nextInt(3);
+      var accepted = new FlagId("accepted", "k," + used + "," + version);
+      add(steps, store, new Step.SetFlag(accepted, true));
+      if (random.nextInt(5) == 0) {
+        add(steps, store, new Step.SetFlag(accepted, false));
+        tell(steps, store, "store");
+        tell(steps, "store", "w-" + random.nextInt(3));
+      }
+    }
+    List<Term> terms =
+        List.of(
+            new Term(false, false, "accepted", "$k,$x,$i", "$a"),
+            new Term(false, false, "accepted", "$k,$y,$j", "$b"));
+    List<Constraint> orders =
+        List.of(new Constraint("$x", "<", "$y", 0), new Constraint("$i", ">", "$j", 0));
+    return new Scenario(steps, List.of(new Watch("fence", terms, null, null).withConstraints(orders)));
+  }
+
   /**
    * Clients begin a batch of writes, and end them all. The store then marks a newer token, and a
    * replica may before it has heard of them.

@@ -165,6 +165,12 @@ final class Entries {
     return scratch.get(entry + wordByPlace[place]);
   }
 
+  /** The part as an order sees it. */
+  long number(long entry, int place) {
+    long value = value(entry, place);
+    return value >= 0 ? value : FamilyTable.numberOf(part(value));
+  }
+
   boolean is(long value, Key part) {
     if (value >= 0 || part.number() >= 0) {
       return value == part.number();

@@ -37,10 +37,13 @@ public final class FamilySearch {
   private final Newcomer newcomer;
   private final Effort effort;
   private final Key[] fixed;
+  private final Extremes.Limits limits = this::areOutside;
+  private final int visitsToSort;
 
   private long family;
   private long left;
   private long entry;
+  private long visitsBeforeSorting;
 
   /** The last point that the newcomer was shown to follow. */
   private long followed;
@@ -61,6 +64,7 @@ public final class FamilySearch {
     skips = new Skips(table.watch.shard().scratch());
     newcomer = table.index.newcomer();
     effort = table.watch.shard().effort();
+    visitsToSort = table.watch.run().thresholds().shortcuts().visitsToSort();
     fixed = new Key[lookup.shape().size()];
     Arrays.fill(fixed, Key.NONE);
   }
@@ -77,6 +81,7 @@ public final class FamilySearch {
     witness = NO_POINT;
     sharing = Math.max(0, sharing - 1);
     hasMissed = false;
+    visitsBeforeSorting = visitsToSort;
     skips.forgetStretch();
     if (left > 0) {
       long newest = entries.at(family, left - 1);
@@ -114,6 +119,13 @@ public final class FamilySearch {
   /** Visits one entry, and returns whether that is a find. */
   public boolean step() {
     effort.spend(VISIT_EFFORT);
+    if (visitsBeforeSorting-- <= 0 && table.extremes.catchUp(family)) {
+      visitsBeforeSorting = Long.MAX_VALUE;
+      if (!table.extremes.mayHaveAny(family, limits)) {
+        left = 0;
+        return false;
+      }
+    }
     entry = entries.at(family, left - 1);
     // Asking in the order that goes on with the stretch keeps stretches long.
     boolean out =
@@ -125,6 +137,15 @@ public final class FamilySearch {
     }
     left -= out ? 0 : 1;
     return !out;
+  }
+
+  private boolean areOutside(int place, long least, long most) {
+    for (Filter filter : filters) {
+      if (filter.limits(place) && filter.excludes(least, most)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Of the last find. */

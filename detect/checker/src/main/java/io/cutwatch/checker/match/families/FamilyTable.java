@@ -37,6 +37,7 @@ final class FamilyTable {
   final SemiSpaces spaces;
   final FamilyRows rows;
   final Entries entries;
+  final Extremes extremes;
   private final Lookup lookup;
   private final Prefetch expected;
   private final int tokenPlace;
@@ -50,14 +51,15 @@ final class FamilyTable {
     expected = new Prefetch(scratch);
     spaces = new SemiSpaces(scratch);
     entries = new Entries(scratch, spaces, lookup, watch.limits().hasSlack());
-    rows = new FamilyRows(scratch, spaces, lookup, entries.headerWords());
     int[] free = IntStream.range(0, parts()).filter(place -> !lookup.fixes(place)).toArray();
-    tokenPlace =
+    int[] ordered =
         IntStream.of(free)
             .filter(place -> constraints.isOrdered(lookup.shape().variableAt(place)))
-            .findFirst()
-            .orElse(free[0]);
-    tokenIsOrdered = constraints.isOrdered(lookup.shape().variableAt(tokenPlace));
+            .toArray();
+    tokenIsOrdered = ordered.length > 0;
+    tokenPlace = tokenIsOrdered ? ordered[0] : free[0];
+    extremes = new Extremes(scratch, watch.shard().effort(), spaces, entries, ordered);
+    rows = new FamilyRows(scratch, spaces, lookup, entries.headerWords() + extremes.headerWords());
   }
 
   boolean serves(Lookup other) {

@@ -55,6 +55,11 @@ abstract class Filter {
     return false;
   }
 
+  /** Whether it sets limits to the number of this part. */
+  boolean limits(int part) {
+    return false;
+  }
+
   /** A part must be a number between two limits. */
   private static final class ByOrder extends Filter {
     private final int place;
@@ -86,13 +91,17 @@ abstract class Filter {
 
     @Override
     long measure(long entry) {
-      long value = entries.value(entry, place);
-      return value >= 0 ? value : FamilyTable.numberOf(entries.part(value));
+      return entries.number(entry, place);
     }
 
     @Override
     boolean excludes(long least, long most) {
       return Math.max(least, floor) > Math.min(most, ceiling);
+    }
+
+    @Override
+    boolean limits(int part) {
+      return part == place;
     }
 
     @Override
