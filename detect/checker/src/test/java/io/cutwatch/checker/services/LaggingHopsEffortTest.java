@@ -41,7 +41,12 @@ class LaggingHopsEffortTest {
     service.chatter(producers, 500);
     service.chatter(consumers, 500);
     service.repeat(
-        1_000, () -> service.anyOf(producers).send(service.anyOf(consumers), lagMillis, () -> {}));
+        1_000,
+        () -> {
+          Node producer = service.anyOf(producers);
+          Runnable publish = () -> producer.send(service.anyOf(consumers), lagMillis, () -> {});
+          producer.hold("writing", service.newKey(), publish);
+        });
     Services.plantOverlaps(service, "alarm", producers, consumers);
     service.play(lagMillis + 1_100);
     double effort = service.play(3_000);

@@ -1,5 +1,8 @@
 package io.cutwatch.checker.match.gauges;
 
+import io.cutwatch.checker.match.elimination.WallLimits;
+import io.cutwatch.checker.index.Timeline;
+import io.cutwatch.checker.match.keys.Barrier;
 import static io.cutwatch.checker.scratch.Scratch.NULL;
 
 import io.cutwatch.checker.derived.Sought;
@@ -38,7 +41,7 @@ import org.agrona.collections.LongHashSet;
  * each rival: the last that would make the comparison hold. If that had ended before the new one
  * began, so had all earlier ones, and nothing is proposed. Otherwise both are <em>suspects</em>.
  */
-final class Pairing implements ValueTracks.Holder {
+final class Pairing implements ValueTracks.Holder, Rivals.Visitor {
   static final int LEFT = 0;
   static final int RIGHT = 1;
 
@@ -98,7 +101,7 @@ final class Pairing implements ValueTracks.Holder {
                 .shapeOf(atoms.get(LEFT))
                 .isComparedWith(pattern.shapeOf(atoms.get(RIGHT)), pattern.constraints());
     binding = new Binding(pattern);
-    rivals = new Rivals(watch.shard(), tracks, this::compare);
+    rivals = new Rivals(watch.shard(), tracks, newcomer, this);
     miss = new PairMiss(tracks, term);
     prefetch = new Prefetch(scratch);
     byValue = new HashIndex(scratch);
@@ -143,7 +146,7 @@ final class Pairing implements ValueTracks.Holder {
               ? tracks.find(search.holder().number(), facing, Key.of(search.key()))
               : NULL;
       if (rival != NULL) {
-        compare(track, rival, sought, false);
+        visit(track, rival, sought, false);
       }
     }
   }
@@ -241,20 +244,15 @@ final class Pairing implements ValueTracks.Holder {
     return sought.has(sought.equalValue()) ? lastWith(track, sought.equalValue()) : ValueLists.NONE;
   }
 
-  private long compare(long track, long rival, Sought sought, boolean remembered) {
+  @Override
+  public long visit(long track, long rival, Sought sought, boolean remembered) {
     if ((!mayShareAProcess && tracks.timeline(track) == tracks.timeline(rival))
         || (!settled.isEmpty() && settled.contains(hash(track, rival)))) {
       return tracks.count(rival);
     }
     long index = last(rival, sought);
     if (index == ValueLists.NONE) {
-      // Under =, a range can have the value though no entry does.
-      return remembered && comparison.relation() == Relation.EQUAL
-          ? tracks.countWhile(
-                  rival,
-                  time -> newcomer.plainlyFollows(PackedPoint.of(tracks.timeline(rival), time)))
-              - 1
-          : 0;
+      return remembered ? countFollowed(rival) : 0;
     }
     if (isExcluded(rival, index)) {
       miss.note(track, rival, index);
@@ -272,6 +270,32 @@ final class Pairing implements ValueTracks.Holder {
     scratch.set(rival + SUSPECTS, Math.max(index + 1, scratch.get(rival + SUSPECTS)));
     listener.suspected(siteOf(track), siteOf(rival));
     return 0;
+  }
+
+  /** Under =, a range can have the value though no entry does, so all that can go should. */
+  private long countFollowed(long rival) {
+    int holder = tracks.timeline(rival);
+    return comparison.relation() == Relation.EQUAL
+        ? Math.max(0, tracks.countWhile(rival, at -> newcomer.plainlyFollows(PackedPoint.of(holder, at))) - 1)
+        : 0;
+  }
+
+  @Override
+  public long setAside(long rival, Sought sought, Barrier barrier) {
+    long index = last(rival, sought);
+    index = index == ValueLists.NONE ? countFollowed(rival) - 1 : index;
+    if (index < tracks.first(rival)) {
+      return 0;
+    }
+    long end = tracks.end(rival, index);
+    Timeline holder = tracks.process(rival);
+    WallLimits limits = watch.limits();
+    boolean added =
+        end == Breaks.NEVER
+            ? barrier.add(Barrier.OPEN, limits.deadlineOfLife(holder, tracks.time(rival, index)))
+            : barrier.add(
+                PackedPoint.of(holder.number(), end), limits.deadline(holder, end, end, false));
+    return added ? index + 1 : 0;
   }
 
   private boolean isExcluded(long track, long index) {

@@ -1,5 +1,8 @@
 package io.cutwatch.checker.match.gauges;
 
+import java.util.function.LongUnaryOperator;
+import io.cutwatch.checker.match.keys.Newcomer;
+import io.cutwatch.checker.match.keys.Barrier;
 import static io.cutwatch.checker.scratch.Scratch.NULL;
 
 import io.cutwatch.checker.derived.Sought;
@@ -20,9 +23,13 @@ import io.cutwatch.checker.scratch.Scratch;
  * leaves have, for each rival, the range of the values that this track has yet to rule out. So a
  * change on either side costs a visit to each of the few, and not to each of the many.
  *
+ * <p>Where many face many, they share one such tree. It leaves out the values that are behind a
+ * {@link Barrier}, and serves each newcomer that passes that.
+ *
  * <pre>
  * group:  hash, the left side, the right side
- * side:   count, capacity, the array of its tracks, the range of all their values
+ * side:   count, capacity, the array of its tracks, the range of all their values, the tree
+ *         that their rivals share, its barrier
  * </pre>
  */
 final class Rivals {
@@ -34,6 +41,9 @@ final class Rivals {
      * @param remembered a higher count is worth some work
      */
     long visit(long track, long rival, Sought sought, boolean remembered);
+
+    /** Adds the rival's first entries to the barrier, if it can all sought ones. Says how many. */
+    long setAside(long rival, Sought sought, Barrier barrier);
   }
 
   // The words of a track.
@@ -46,11 +56,16 @@ final class Rivals {
   private static final int CAPACITY = 1;
   private static final int ARRAY = 2;
   private static final int RANGE = 3;
-  private static final int SIDE_WORDS = RANGE + Ranges.WORDS;
+  private static final int SHARED_TREE = RANGE + Ranges.WORDS;
+  private static final int BARRIER = SHARED_TREE + 1;
+  private static final int SIDE_WORDS = BARRIER + Barrier.WORDS;
   private static final int GROUP_WORDS = 1 + 2 * SIDE_WORDS;
 
   private static final int MAX_TREES = 16;
   private static final int LEAST_LEAVES = 16;
+
+  /** In place of a count of entries to leave out: the leaf stays as it is. */
+  private static final long UNCHANGED = -1;
 
   private final Scratch scratch;
   private final Effort effort;
@@ -59,8 +74,12 @@ final class Rivals {
   private final HashIndex groups;
   private final FreeLists space;
   private final Visitor visitor;
+  private final Barrier barrier;
+  private final int crowd;
 
-  Rivals(Shard shard, ValueTracks tracks, Visitor visitor) {
+  Rivals(Shard shard, ValueTracks tracks, Newcomer newcomer, Visitor visitor) {
+    crowd = shard.run().thresholds().shortcuts().crowd();
+    barrier = new Barrier(newcomer, crowd);
     this.tracks = tracks;
     this.visitor = visitor;
     scratch = shard.scratch();
@@ -78,7 +97,7 @@ final class Rivals {
     long count = scratch.get(side + COUNT);
     if (count == scratch.get(side + CAPACITY)) {
       for (int place = 0; place < treesOn(sideFacing(track)); place++) {
-        freeTree(member(sideFacing(track), place));
+        freeTree(member(sideFacing(track), place) + TREE, side);
       }
       grow(side, count);
     }
@@ -109,6 +128,7 @@ final class Rivals {
   }
 
   private void freeArray(long side) {
+    freeTree(side + SHARED_TREE, side);
     space.free(scratch.get(side + ARRAY), scratch.get(side + CAPACITY));
   }
 
@@ -122,7 +142,7 @@ final class Rivals {
     long side = sideOf(track);
     long left = scratch.get(side + COUNT) - 1;
     long moved = member(side, left);
-    freeTree(track);
+    freeTree(track + TREE, sideFacing(track));
     put(moved, scratch.get(track + PLACE));
     widenLeaves(moved, Long.MIN_VALUE, Long.MAX_VALUE);
     scratch.set(side + COUNT, left);
@@ -160,23 +180,59 @@ final class Rivals {
     long leaves = scratch.get(sideOf(track) + CAPACITY);
     long facing = sideFacing(track);
     for (long place = leaves < LEAST_LEAVES ? 0 : treesOn(facing); place > 0; place--) {
-      long tree = scratch.get(member(facing, place - 1) + TREE);
-      long node = tree == NULL ? 0 : leaves + scratch.get(track + PLACE);
-      while (node > 0 && ranges.widen(tree + Ranges.WORDS * node, least, most)) {
-        node /= 2;
-      }
+      widenLeaf(member(facing, place - 1) + TREE, track, least, most);
+    }
+    widenLeaf(sideOf(track) + SHARED_TREE, track, least, most);
+  }
+
+  private void widenLeaf(long link, long track, long least, long most) {
+    long tree = scratch.get(link);
+    long node = tree == NULL ? 0 : scratch.get(sideOf(track) + CAPACITY) + scratch.get(track + PLACE);
+    while (node > 0 && ranges.widen(tree + Ranges.WORDS * node, least, most)) {
+      node /= 2;
     }
   }
 
   /** Has the visitor look at each rival that may have a sought value which is not ruled out. */
   void visit(long track, Sought sought) {
     long facing = sideFacing(track);
-    long leaves = scratch.get(facing + CAPACITY);
     if (!ranges.hasAny(facing + RANGE, sought)) {
       return;
     }
-    if (leaves >= LEAST_LEAVES && scratch.get(track + PLACE) < MAX_TREES) {
-      descend(track, treeOf(track, leaves), 1, leaves, sought);
+    if (Math.min(scratch.get(facing + COUNT), scratch.get(sideOf(track) + COUNT)) <= 2L * crowd) {
+      visitAlone(track, sought);
+      return;
+    }
+    long shared = facing + SHARED_TREE;
+    barrier.read(scratch, facing + BARRIER);
+    boolean passed = barrier.isPassed();
+    long visited = scratch.get(facing + COUNT);
+    if (passed) {
+      LongUnaryOperator look =
+          rival -> {
+            visitor.visit(track, rival, sought, false);
+            return UNCHANGED;
+          };
+      visited = descend(treeAt(shared, facing), 1, facing, sought, look);
+    } else {
+      visitAlone(track, sought);
+    }
+    if (barrier.isWorthMoving(visited)) {
+      if (!passed) {
+        barrier.clear();
+        freeTree(shared, facing);
+      }
+      descend(treeAt(shared, facing), 1, facing, sought, r -> visitor.setAside(r, sought, barrier));
+      barrier.move();
+    }
+    barrier.write(scratch, facing + BARRIER);
+  }
+
+  private void visitAlone(long track, Sought sought) {
+    long facing = sideFacing(track);
+    if (scratch.get(facing + CAPACITY) >= LEAST_LEAVES && scratch.get(track + PLACE) < MAX_TREES) {
+      long tree = treeAt(track + TREE, facing);
+      descend(tree, 1, facing, sought, rival -> visitor.visit(track, rival, sought, true));
       return;
     }
     for (long place = 0; place < scratch.get(facing + COUNT); place++) {
@@ -185,51 +241,54 @@ final class Rivals {
     }
   }
 
-  private long treeOf(long track, long leaves) {
-    if (scratch.get(track + TREE) == NULL) {
-      long tree = space.allocate(2 * leaves * Ranges.WORDS);
-      for (long node = 1; node < 2 * leaves; node++) {
+  /** The tree that this word leads to, whose leaves are the side's tracks. */
+  private long treeAt(long link, long side) {
+    if (scratch.get(link) == NULL) {
+      long nodes = 2 * scratch.get(side + CAPACITY);
+      long tree = space.allocate(nodes * Ranges.WORDS);
+      for (long node = 1; node < nodes; node++) {
         ranges.widen(tree + Ranges.WORDS * node, Long.MIN_VALUE, Long.MAX_VALUE);
       }
-      scratch.set(track + TREE, tree);
+      scratch.set(link, tree);
     }
-    return scratch.get(track + TREE);
+    return scratch.get(link);
   }
 
-  private void freeTree(long track) {
-    if (scratch.get(track + TREE) != NULL) {
-      space.free(
-          scratch.get(track + TREE), 2 * scratch.get(sideFacing(track) + CAPACITY) * Ranges.WORDS);
-      scratch.set(track + TREE, NULL);
+  private void freeTree(long link, long side) {
+    if (scratch.get(link) != NULL) {
+      space.free(scratch.get(link), 2 * scratch.get(side + CAPACITY) * Ranges.WORDS);
+      scratch.set(link, NULL);
     }
   }
 
-  private void descend(long track, long tree, long node, long leaves, Sought sought) {
+  /**
+   * Returns how many rivals it has come to.
+   *
+   * @param leftOut says for each how many of its first entries its leaf is to leave out
+   */
+  private long descend(long tree, long node, long side, Sought sought, LongUnaryOperator leftOut) {
     long range = tree + Ranges.WORDS * node;
     if (!ranges.hasAny(range, sought)) {
-      return;
+      return 0;
     }
     effort.spend(1);
-    if (node >= leaves) {
-      visitLeaf(track, range, node - leaves, sought);
-      return;
+    long place = node - scratch.get(side + CAPACITY);
+    if (place >= 0 && place < scratch.get(side + COUNT)) {
+      long rival = member(side, place);
+      long passed = leftOut.applyAsLong(rival);
+      if (passed != UNCHANGED) {
+        ranges.clear(range);
+        tracks.include(rival, Math.max(passed, tracks.first(rival)), tracks.count(rival), range);
+      }
+      return 1;
     }
+    long visited = 0;
     ranges.clear(range);
-    for (long child = 2 * node; child <= 2 * node + 1; child++) {
-      descend(track, tree, child, leaves, sought);
+    for (long child = 2 * node; place < 0 && child <= 2 * node + 1; child++) {
+      visited += descend(tree, child, side, sought, leftOut);
       ranges.include(range, tree + Ranges.WORDS * child);
     }
-  }
-
-  private void visitLeaf(long track, long range, long place, Sought sought) {
-    if (place >= scratch.get(sideFacing(track) + COUNT)) {
-      ranges.clear(range);
-      return;
-    }
-    long rival = member(sideFacing(track), place);
-    long passed = visitor.visit(track, rival, sought, true);
-    ranges.clear(range);
-    tracks.include(rival, Math.max(passed, tracks.first(rival)), tracks.count(rival), range);
+    return visited;
   }
 
   /** Goes on from some tracks of one side to the first rival of each. */

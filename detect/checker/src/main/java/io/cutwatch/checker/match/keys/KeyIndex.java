@@ -102,7 +102,7 @@ public final class KeyIndex {
     newcomer = new Newcomer(watch, tracks, lastMiss, shard.absentees());
     deadlines = new Deadlines(shard.scratch(), watch.limits(), newcomer);
     clearings = new Clearings(shard.run());
-    succession = new Succession(shard.scratch(), groups, tracks, deadlines, newcomer);
+    succession = new Succession(shard, groups, tracks, deadlines, newcomer);
     var tracking = new Tracking(spaces, groups, tracks, succession, deadlines, clearings, newcomer);
     turns = new Turns(shard, tracking);
     log = new HoldLog(shard, tracking);
@@ -265,6 +265,7 @@ public final class KeyIndex {
             tracks.shelve(track);
           }
         });
+    succession.markIfCrowded(group);
   }
 
   /** False if the group has no {@link HoldLog}, and is to get none. */
@@ -415,6 +416,11 @@ public final class KeyIndex {
     if (done.cardinality() < groups.holders(group) && !shared.forEachRival(group, done, action)) {
       succession.forEachRival(group, timeline -> !done.get(timeline), action);
     }
+  }
+
+  /** At least the processes on whose shelves the flag may overlap the newcomer, with any key. */
+  public List<Timeline> rivalsOfAnyKey(int flag) {
+    return tracks.holdersOf(flag, newcomer).rivals();
   }
 
   /** It has every change of the process up to this time. */

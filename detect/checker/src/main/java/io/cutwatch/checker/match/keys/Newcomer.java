@@ -1,5 +1,7 @@
 package io.cutwatch.checker.match.keys;
 
+import org.agrona.collections.LongArrayList;
+import io.cutwatch.checker.causality.CommonCauses;
 import io.cutwatch.checker.causality.Absentees;
 import io.cutwatch.checker.causality.Handoffs;
 import io.cutwatch.checker.index.PackedPoint;
@@ -18,6 +20,7 @@ public final class Newcomer {
   private final Tracks tracks;
   private final LastMiss lastMiss;
   private final Handoffs handoffs;
+  private final CommonCauses causes;
   private final DoubtGaps doubts;
   private final @Nullable Absentees absentees;
   private int process;
@@ -32,6 +35,7 @@ public final class Newcomer {
     run = watch.run();
     limits = watch.limits();
     handoffs = watch.handoffs();
+    causes = new CommonCauses(run, watch.shard().effort(), handoffs);
     doubts = watch.doubtGaps();
     this.absentees = absentees;
   }
@@ -95,6 +99,11 @@ public final class Newcomer {
     Timeline other = run.numbered(PackedPoint.timeline(point));
     return isHidden(point)
         || handoffs.plainlyFollows(process(), start, other, PackedPoint.time(point));
+  }
+
+  /** Whoever follows the result follows all of these points, as the newcomer must. */
+  long causeAfter(LongArrayList points) {
+    return causes.between(points, point());
   }
 
   /** Whether no interval that ends with this event, or before, can be in a match with it. */

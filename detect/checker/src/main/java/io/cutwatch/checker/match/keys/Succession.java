@@ -1,5 +1,10 @@
 package io.cutwatch.checker.match.keys;
 
+import io.cutwatch.checker.index.Effort;
+import org.agrona.collections.LongArrayList;
+import java.util.Arrays;
+import io.cutwatch.checker.match.elimination.Shard;
+import io.cutwatch.checker.index.PackedPoint;
 import static io.cutwatch.checker.scratch.Scratch.NULL;
 
 import io.cutwatch.checker.index.Timeline;
@@ -11,37 +16,55 @@ import java.util.function.LongPredicate;
 /**
  * Spares a newcomer from comparing itself with every earlier holder of a key.
  *
- * <p>Each group has a <em>barrier</em>, the start or end of one of its intervals, and a list of
- * <em>active</em> tracks. Every other track went down before the barrier. So a newcomer that
+ * <p>Each group has a <em>barrier</em>, mostly the start or end of one of its intervals, and a list
+ * of <em>active</em> tracks. Every other track went down before the barrier. So a newcomer that
  * follows the barrier can overlap only the active ones: just one, while holders take turns. A track
  * may instead have expired: see {@link Deadlines}.
+ *
+ * <p>A newcomer that has not heard of the barrier must visit every track. So where that happens,
+ * the barrier <em>lags</em>: it leaves the tracks that went down last active, twice as many each
+ * time.
  */
 public final class Succession {
-  private static final int BARRIER_TRACK = 0;
-  private static final int BARRIER_TIME = 1;
+  /** A {@link PackedPoint} word. */
+  private static final int BARRIER = 0;
+
+  /** How many tracks it lags by, times 2^32, and for how many rises that has been enough. */
+  private static final int LAG = 1;
+
   private static final int FIRST_ACTIVE = 2;
 
-  /** Not 0 once a newcomer has visited a track in vain, so that a new barrier is worth making. */
+  /** Why a new barrier is worth making, or 0. */
   private static final int STALE = 3;
+
+  private static final int VISITED_IN_VAIN = 1;
+  private static final int MISSED = 2;
 
   /** The latest of the tracks that went down before the barrier, or still 0 if none did. */
   private static final int BARRIER_DEADLINE = 4;
 
   private static final int MAX_ASKED = 4;
 
+  /** A lag is halved after so many rises for each holder, which pay for the next miss. */
+  private static final int RISES_TO_HALVE_LAG = 8;
+
   /** Ends the active list. A track's link is NULL when it is not on the list. */
   private static final long END = -1;
 
   private final Scratch scratch;
+  private final Effort effort;
   private final Groups groups;
   private final Tracks tracks;
   private final Deadlines deadlines;
   private final Newcomer newcomer;
+  private final int crowd;
+  private final LongArrayList ends = new LongArrayList();
 
-  Succession(
-      Scratch scratch, Groups groups, Tracks tracks, Deadlines deadlines, Newcomer newcomer) {
+  Succession(Shard shard, Groups groups, Tracks tracks, Deadlines deadlines, Newcomer newcomer) {
+    crowd = shard.run().thresholds().shortcuts().crowd();
     this.deadlines = deadlines;
-    this.scratch = scratch;
+    scratch = shard.scratch();
+    effort = shard.effort();
     this.groups = groups;
     this.tracks = tracks;
     this.newcomer = newcomer;
@@ -53,29 +76,82 @@ public final class Succession {
   }
 
   public void visitedInVain(long track) {
-    scratch.set(word(tracks.group(track), STALE), 1);
+    markStale(tracks.group(track), VISITED_IN_VAIN);
   }
 
-  /** Makes the newcomer, which is the rise of this track, the barrier, if that may save work. */
+  /** For a visitor that does not ask whether the active tracks overlap it. */
+  void markIfCrowded(long group) {
+    long active = scratch.get(word(group, FIRST_ACTIVE));
+    for (long left = crowd + 2L * lag(group); left > 0 && active != END; left--) {
+      active = scratch.get(active + Tracks.SUCCESSION);
+    }
+    if (active != END) {
+      markStale(group, VISITED_IN_VAIN);
+    }
+  }
+
+  private void markStale(long group, int reason) {
+    scratch.set(word(group, STALE), scratch.get(word(group, STALE)) | reason);
+  }
+
+  /** Moves the barrier up to the newcomer, the rise of this track, if that may save work. */
   public void advance(long track) {
     long group = tracks.group(track);
-    if (scratch.get(word(group, STALE)) == 0 || hasLog(group)) {
+    long stale = scratch.get(word(group, STALE));
+    if (stale == 0 || hasLog(group)) {
       return;
     }
-    dropBarrierUnlessFollowed(group);
-    deactivate(group);
-    scratch.set(word(group, BARRIER_TRACK), track);
-    scratch.set(word(group, BARRIER_TIME), tracks.lastTime(track));
-
-    scratch.set(word(group, STALE), 0);
-  }
-
-  private void dropBarrierUnlessFollowed(long group) {
-    if (!followsBarrier(group)) {
+    boolean missed = (stale & MISSED) != 0 || !followsBarrier(group);
+    if (missed) {
       groups.forEachTrack(group, any -> true, holder -> activate(group, holder));
       scratch.set(word(group, BARRIER_DEADLINE), 0);
       deadlines.revive(group);
     }
+    int lag = reviewLag(group, missed);
+    ends.clear();
+    if (needsBarrier(group)) {
+      ends.addLong(scratch.get(word(group, BARRIER)));
+    }
+    long before = lag == 0 ? Long.MAX_VALUE : firstToStay(group, lag);
+    removeActive(group, each -> tracks.lastTime(each) < before && deactivate(group, each));
+    scratch.set(
+        word(group, BARRIER), lag == 0 || ends.isEmpty() ? lastOf(track) : newcomer.causeAfter(ends));
+    scratch.set(word(group, STALE), 0);
+  }
+
+  private int lag(long group) {
+    return (int) (scratch.get(word(group, LAG)) >>> Integer.SIZE);
+  }
+
+  private int reviewLag(long group, boolean missed) {
+    long holders = groups.holders(group);
+    long word = scratch.get(word(group, LAG)) + 1;
+    if (missed && holders > crowd) {
+      word = Math.min(holders, Math.max(1, 2L * lag(group))) << Integer.SIZE;
+    } else if ((int) word > RISES_TO_HALVE_LAG * holders) {
+      word = (long) (lag(group) / 2) << Integer.SIZE;
+    }
+    scratch.set(word(group, LAG), word);
+    return lag(group);
+  }
+
+  /** The earliest time among so many active tracks that changed last; 0 if few would go. */
+  private long firstToStay(long group, int lag) {
+    var times = new LongArrayList();
+    long active = scratch.get(word(group, FIRST_ACTIVE));
+    for (; active != END; active = scratch.get(active + Tracks.SUCCESSION)) {
+      times.addLong(tracks.lastTime(active));
+    }
+    if (times.size() <= lag + 1 + lag / 2) {
+      return 0;
+    }
+    long[] sorted = times.toLongArray();
+    Arrays.sort(sorted);
+    return sorted[sorted.length - 1 - lag];
+  }
+
+  private long lastOf(long track) {
+    return PackedPoint.of(tracks.timeline(track).number(), tracks.lastTime(track));
   }
 
   private boolean hasLog(long group) {
@@ -86,20 +162,17 @@ public final class Succession {
     return scratch.get(word(group, BARRIER_DEADLINE)) != 0;
   }
 
-  /** Takes each track off the active list that expires, or went down before the newcomer. */
-  private void deactivate(long group) {
-    removeActive(
-        group,
-        track -> {
-          if (expire(group, track)) {
-            return true;
-          }
-          boolean before = isFollowed(track);
-          if (before) {
-            deadlines.raise(word(group, BARRIER_DEADLINE), tracks.deadline(track));
-          }
-          return before;
-        });
+  /** Returns true if the track expires, or went down before the newcomer. */
+  private boolean deactivate(long group, long track) {
+    if (expire(group, track)) {
+      return true;
+    }
+    boolean before = isFollowed(track);
+    if (before) {
+      deadlines.raise(word(group, BARRIER_DEADLINE), tracks.deadline(track));
+      ends.addLong(lastOf(track));
+    }
+    return before;
   }
 
   private void removeActive(long group, LongPredicate goes) {
@@ -134,6 +207,11 @@ public final class Succession {
     return followsBarrier(group);
   }
 
+  /** If so, each turn's track must be admitted, and none left as the only one. */
+  boolean lags(long group) {
+    return lag(group) > 0;
+  }
+
   /**
    * Makes the end of a turn the barrier: every other holder of its key went down before it. A rise
    * that overlaps the next turn still follows that end, so it need not visit every holder.
@@ -144,8 +222,7 @@ public final class Succession {
       removeActive(group, any -> true);
     }
     activate(group, track);
-    scratch.set(word(group, BARRIER_TRACK), track);
-    scratch.set(word(group, BARRIER_TIME), end);
+    scratch.set(word(group, BARRIER), PackedPoint.of(tracks.timeline(track).number(), end));
     deadlines.raise(word(group, BARRIER_DEADLINE), tracks.deadline(track));
     scratch.set(word(group, STALE), 0);
   }
@@ -160,17 +237,21 @@ public final class Succession {
             activate(to, track);
           }
         });
-    long barrier = scratch.get(word(group, BARRIER_TRACK));
-    barrier = barrier == NULL ? NULL : sameHolder(barrier, to);
-    if (barrier == NULL || scratch.get(word(to, FIRST_ACTIVE)) == NULL) {
+    scratch.set(word(to, LAG), scratch.get(word(group, LAG)));
+    if (holderOfBarrier(group, to) == NULL || scratch.get(word(to, FIRST_ACTIVE)) == NULL) {
       groups.forEachTrack(to, any -> true, track -> activate(to, track));
-      scratch.set(word(to, STALE), 1);
+      markStale(to, VISITED_IN_VAIN);
       return;
     }
-    scratch.set(word(to, BARRIER_TRACK), barrier);
-    for (int offset : new int[] {BARRIER_TIME, STALE, BARRIER_DEADLINE}) {
+    for (int offset : new int[] {BARRIER, STALE, BARRIER_DEADLINE}) {
       scratch.set(word(to, offset), scratch.get(word(group, offset)));
     }
+  }
+
+  /** The track that the process of a group's barrier has in that group or another, or NULL. */
+  private long holderOfBarrier(long group, long in) {
+    long barrier = scratch.get(word(group, BARRIER));
+    return barrier == 0 ? NULL : groups.track(in, PackedPoint.timeline(barrier));
   }
 
   private long sameHolder(long track, long otherGroup) {
@@ -180,14 +261,17 @@ public final class Succession {
   /** Visits at least the group's tracks that may overlap the newcomer, on the wanted timelines. */
   void forEachRival(long group, IntPredicate wanted, LongConsumer action) {
     // If the barrier's holder needs no visit, it overlaps all the time, and asking would be slow.
-    long barrier = scratch.get(word(group, BARRIER_TRACK));
-    boolean useless = barrier != NULL && !wanted.test(tracks.timeline(barrier).number());
+    long barrier = scratch.get(word(group, BARRIER));
+    boolean useless = barrier != 0 && !lags(group) && !wanted.test(PackedPoint.timeline(barrier));
     if (useless || !followsBarrier(group)) {
+      markStale(group, !useless && groups.holders(group) > crowd ? MISSED : 0);
+      effort.spend(groups.holders(group));
       groups.forEachTrack(group, wanted, action);
       return;
     }
     long active = scratch.get(word(group, FIRST_ACTIVE));
     for (; active != END; active = scratch.get(active + Tracks.SUCCESSION)) {
+      effort.spend(1);
       if (wanted.test(tracks.timeline(active).number())) {
         action.accept(active);
       }
@@ -213,11 +297,11 @@ public final class Succession {
       scratch.set(word(group, BARRIER_DEADLINE), 0);
       return true;
     }
-    long track = scratch.get(word(group, BARRIER_TRACK));
+    long barrier = scratch.get(word(group, BARRIER));
+    long track = lags(group) ? NULL : holderOfBarrier(group, group);
     // The track's end comes first: that question is needed anyway, and a yes settles both.
-    Timeline holder = tracks.timeline(track);
-    return newcomer.follows(holder, tracks.lastTime(track))
-        || newcomer.follows(holder, scratch.get(word(group, BARRIER_TIME)));
+    return (track != NULL && lastOf(track) > barrier && newcomer.follows(lastOf(track)))
+        || newcomer.follows(barrier);
   }
 
   private long word(long group, int offset) {

@@ -1,5 +1,6 @@
 package io.cutwatch.checker.match.keys;
 
+import org.agrona.collections.Int2ObjectHashMap;
 import static io.cutwatch.checker.scratch.Scratch.NULL;
 
 import io.cutwatch.checker.index.Hashes;
@@ -48,6 +49,9 @@ public final class Tracks {
   private final HashIndex shelves;
   private final LongPredicate shelvesLowered;
 
+  /** By flag, for those that have been asked for. */
+  private final Int2ObjectHashMap<FlagHolders> holders = new Int2ObjectHashMap<>();
+
   /** {@code shelvesLowered} tests a group. */
   Tracks(Shard shard, Allocator space, Groups groups, LongPredicate shelvesLowered) {
     run = shard.run();
@@ -92,8 +96,7 @@ public final class Tracks {
     scratch.set(track + LAST, time);
     unlink(track);
     if (isUp(track) || shelvesLowered.test(group(track))) {
-      long shelf = shelf(timeline(track), groups.flag(group(track)));
-      link(shelf + (isUp(track) ? UP : DOWN), track);
+      link(shelfFor(track) + (isUp(track) ? UP : DOWN), track);
     }
   }
 
@@ -119,7 +122,7 @@ public final class Tracks {
 
   /** Puts a track that is down, and on no shelf, in its place. */
   void shelve(long track) {
-    long link = shelf(timeline(track), groups.flag(group(track))) + DOWN;
+    long link = shelfFor(track) + DOWN;
     while (scratch.get(link) != NULL && lastTime(scratch.get(link)) > lastTime(track)) {
       link = scratch.get(link) + NEXT;
     }
@@ -145,6 +148,20 @@ public final class Tracks {
     if (track != NULL) {
       scratch.set(track + LINK, link);
     }
+  }
+
+  /** For a track that is about to go there. */
+  private long shelfFor(long track) {
+    int flag = groups.flag(group(track));
+    FlagHolders ofFlag = holders.get(flag);
+    if (ofFlag != null) {
+      ofFlag.activate(timeline(track));
+    }
+    return shelf(timeline(track), flag);
+  }
+
+  FlagHolders holdersOf(int flag, Newcomer newcomer) {
+    return holders.computeIfAbsent(flag, first -> new FlagHolders(run, flag, this, newcomer));
   }
 
   private long shelf(Timeline timeline, int flag) {
@@ -210,5 +227,6 @@ public final class Tracks {
 
   void load(Loader in) {
     shelves.load(in);
+    holders.clear();
   }
 }

@@ -244,11 +244,16 @@ final class Turns {
       int holder = PackedPoint.timeline(starts[i]);
       if (i == 0 || holder != PackedPoint.timeline(starts[i - 1])) {
         track = tracks.findOrCreate(group, holder);
+        if (succession.lags(group)) {
+          succession.admit(track);
+        }
       }
       tracks.addInterval(track, PackedPoint.time(starts[i]), PackedPoint.time(ends[i]), deadline);
     }
-    succession.leaveOnly(
-        groups.track(group, PackedPoint.timeline(lastEnd)), PackedPoint.time(lastEnd));
+    if (!succession.lags(group)) {
+      succession.leaveOnly(
+          groups.track(group, PackedPoint.timeline(lastEnd)), PackedPoint.time(lastEnd));
+    }
   }
 
   /** Both are {@link PackedPoint} words. */

@@ -195,6 +195,22 @@ public final class Join {
                 requireNonNull(binding.keyOf(atom))));
   }
 
+  /** Whether the next key to choose is of the newcomer's process, which has none to offer. */
+  private boolean lacksOwnKey(int from) {
+    Timeline own = newcomer.process();
+    for (int at = from; at < order.length && !plan.isLong(); at++) {
+      Atom atom = order[at];
+      if (binding.keyOf(atom) == null) {
+        return !pattern.isLoose(atom)
+            && !pattern.hasFamilies(atom)
+            && binding.processOf(atom) == own
+            && !newcomer.mayOverlap(tracks.firstUp(own, atom.flag()))
+            && !newcomer.mayOverlap(tracks.lastLowered(own, atom.flag()));
+      }
+    }
+    return false;
+  }
+
   /** While many flags rise one by one, each would otherwise go through all that are up. */
   private boolean missesAgain() {
     for (; lastMissed < order.length; lastMissed++) {
@@ -256,9 +272,9 @@ public final class Join {
     Atom atom = order[at];
     Predicate<Timeline> admitted = process -> pattern.admits(atom, process);
     if (key == null) {
-      effort.spend(run.opened().size());
-      push(
-          new KeyChoice(index, binding, atom, run.opened().stream().filter(admitted).toList()), at);
+      List<Timeline> holders = index.rivalsOfAnyKey(atom.flag());
+      effort.spend(holders.size());
+      push(new KeyChoice(index, binding, atom, holders.stream().filter(admitted).toList()), at);
     } else if (isBoundToKnownInstance()) {
       extend(at + 1);
     } else {
@@ -320,7 +336,7 @@ public final class Join {
         key != null
             ? OverlapCollector.ofKey(context, atom.flag(), key, fits)
             : OverlapCollector.on(
-                context, atom.flag(), process == null ? run.opened() : List.of(process), fits);
+                context, atom.flag(), process == null ? index.rivalsOfAnyKey(atom.flag()) : List.of(process), fits);
     push(holderSets(atom, rivals, free, free.size()), at + 1);
     return true;
   }
@@ -329,9 +345,11 @@ public final class Join {
     Atom atom = order[at];
     int variable = atom.processVariable();
     String name = binding.text(variable);
-    if (key == null || name != null || atom.flag() == Atom.EXISTS) {
+    if (name != null || atom.flag() == Atom.EXISTS) {
       push(new ProcessChoice(variable, name == null ? run.opened() : run.named(name)), at);
-    } else if (vacancies.mayBeFilled(order, at)) {
+    } else if (key == null) {
+      push(new ProcessChoice(variable, index.rivalsOfAnyKey(atom.flag())), at);
+    } else if (!lacksOwnKey(at + 1) && vacancies.mayBeFilled(order, at)) {
       push(new RivalChoice(atom, key), at + 1);
     }
   }
