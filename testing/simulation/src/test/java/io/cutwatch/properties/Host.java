@@ -1,13 +1,13 @@
 package io.cutwatch.properties;
 
-import io.cutwatch.checker.Overflow;
-import io.cutwatch.checker.index.Thresholds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.checker.Checker;
 import io.cutwatch.checker.Findings;
+import io.cutwatch.checker.Overflow;
 import io.cutwatch.checker.base.Base;
 import io.cutwatch.checker.explain.Inquiry;
+import io.cutwatch.checker.index.Thresholds;
 import io.cutwatch.checker.scratch.Snapshot;
 import io.cutwatch.model.Conclusion;
 import io.cutwatch.model.Detection;

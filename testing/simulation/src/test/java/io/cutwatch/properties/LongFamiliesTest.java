@@ -70,7 +70,8 @@ class LongFamiliesTest {
             new Term(false, false, "accepted", "$k,$y,$j", "$b"));
     List<Constraint> orders =
         List.of(new Constraint("$x", "<", "$y", 0), new Constraint("$i", ">", "$j", 0));
-    return new Scenario(steps, List.of(new Watch("fence", terms, null, null).withConstraints(orders)));
+    return new Scenario(
+        steps, List.of(new Watch("fence", terms, null, null).withConstraints(orders)));
   }
 
   /**

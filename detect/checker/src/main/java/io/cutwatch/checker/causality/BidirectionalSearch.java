@@ -1,6 +1,5 @@
 package io.cutwatch.checker.causality;
 
-import java.util.function.LongPredicate;
 import io.cutwatch.checker.index.Effort;
 import io.cutwatch.checker.index.Frontier;
 import io.cutwatch.checker.index.Hearers;
@@ -8,6 +7,7 @@ import io.cutwatch.checker.index.PackedPoint;
 import io.cutwatch.checker.index.Receives;
 import io.cutwatch.checker.index.RunIndex;
 import java.util.Arrays;
+import java.util.function.LongPredicate;
 
 /**
  * Looks for a chain of {@code direct} stamps from an earlier point to a later one, from both ends
@@ -124,7 +124,8 @@ final class BidirectionalSearch {
 
   /** Whether the forward side has reached this {@link PackedPoint} word. */
   private boolean isInFuture(long point) {
-    return meets(PackedPoint.time(point) - earliest, marks[2 * PackedPoint.timeline(point) + FORTH]);
+    return meets(
+        PackedPoint.time(point) - earliest, marks[2 * PackedPoint.timeline(point) + FORTH]);
   }
 
   /** The time of the target that a point in its future shows, or 0 for none. */

@@ -27,8 +27,8 @@ final class PromptSearch {
   private static final long TOP_RANK = 1L << 40;
 
   // A chain pays for each hop, and for each bit in the count of the records skipped there.
-  private static final int HOP_PENALTY = 4;
-  private static final int SKIP_PENALTY = 2;
+  private static final long HOP_PENALTY = 4;
+  private static final long SKIP_PENALTY = 2;
 
   private final Frontier frontier;
   private final Effort effort;
@@ -114,7 +114,7 @@ final class PromptSearch {
     }
   }
 
-  private static long bits(long count) {
+  private static int bits(long count) {
     return Long.SIZE - Long.numberOfLeadingZeros(count);
   }
 }

@@ -42,7 +42,9 @@ final class ScannedPasts {
     pasts.add(past);
   }
 
-  /** Of those whose points a cone has reached, the one that has most of the time after the floor. */
+  /**
+   * Of those whose points a cone has reached, the one that has most of the time after the floor.
+   */
   @Nullable Past bestFor(long[] reached, long floor) {
     Past best = null;
     long most = 0;

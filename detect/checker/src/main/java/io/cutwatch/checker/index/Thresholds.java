@@ -18,7 +18,8 @@ public record Thresholds(
     long lingerNanos,
     Shortcuts shortcuts) {
   /** A turn is a few milliseconds, and three overlaps in a row reach the score. */
-  public static final Thresholds USUAL = new Thresholds(200_000, 16, 24, 16, 10_000_000_000L, Shortcuts.USUAL);
+  public static final Thresholds USUAL =
+      new Thresholds(200_000, 16, 24, 16, 10_000_000_000L, Shortcuts.USUAL);
 
   public Thresholds with(Shortcuts others) {
     return new Thresholds(

@@ -1,22 +1,22 @@
 package io.cutwatch.checker.longruns;
 
 import static io.cutwatch.checker.index.Shortcuts.OFF;
-import io.cutwatch.checker.scratch.Scratch;
-import io.cutwatch.checker.Overflow;
-import io.cutwatch.checker.index.Shortcuts;
-import io.cutwatch.checker.index.Thresholds;
 import static io.cutwatch.checker.longruns.Seeds.pick;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.checker.MemoryPageFile;
+import io.cutwatch.checker.Overflow;
 import io.cutwatch.checker.TaskRunner;
 import io.cutwatch.checker.base.Base;
 import io.cutwatch.checker.causality.Handoffs;
 import io.cutwatch.checker.index.Effort;
 import io.cutwatch.checker.index.RunIndex;
+import io.cutwatch.checker.index.Shortcuts;
+import io.cutwatch.checker.index.Thresholds;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Pager;
+import io.cutwatch.checker.scratch.Scratch;
 import io.cutwatch.checker.scratch.ScratchFile;
 import io.cutwatch.checker.scratch.SpareMemory;
 import java.util.List;

@@ -26,7 +26,8 @@ class BarriersEffortTest {
   @ParameterizedTest
   @CsvSource({"0, ''", "20, ''", "0, ' FOR 1s'"})
   void aVersionCostsLittleMoreAmongTenTimesTheServers(int pauseMillis, String clause) {
-    assertScales((service, all) -> Services.schemaChanges(service, all, 1, 50, pauseMillis, clause));
+    assertScales(
+        (service, all) -> Services.schemaChanges(service, all, 1, 50, pauseMillis, clause));
   }
 
   @Test

@@ -44,7 +44,8 @@ final class Services {
           Node publisher = service.anyOf(producers);
           Node consumer = service.anyOf(consumers);
           Node reader = service.anyOf(consumers);
-          Runnable read = paused(service, pauseMillis, () -> reader.hold("reading", file, () -> {}));
+          Runnable read =
+              paused(service, pauseMillis, () -> reader.hold("reading", file, () -> {}));
           Runnable consume = paused(service, pauseMillis, () -> consumer.send(reader, read));
           Runnable publish =
               paused(service, pauseMillis, () -> publisher.send(consumer, lagMillis, consume));
@@ -155,7 +156,11 @@ final class Services {
                 }
                 busy.remove(client);
               };
-          lock(client, servers, low, () -> lock(client, servers, high, () -> service.after(1, commit)));
+          lock(
+              client,
+              servers,
+              low,
+              () -> lock(client, servers, high, () -> service.after(1, commit)));
         });
   }
 

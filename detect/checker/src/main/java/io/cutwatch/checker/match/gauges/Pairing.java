@@ -1,8 +1,5 @@
 package io.cutwatch.checker.match.gauges;
 
-import io.cutwatch.checker.match.elimination.WallLimits;
-import io.cutwatch.checker.index.Timeline;
-import io.cutwatch.checker.match.keys.Barrier;
 import static io.cutwatch.checker.scratch.Scratch.NULL;
 
 import io.cutwatch.checker.derived.Sought;
@@ -10,11 +7,14 @@ import io.cutwatch.checker.index.Breaks;
 import io.cutwatch.checker.index.Hashes;
 import io.cutwatch.checker.index.Key;
 import io.cutwatch.checker.index.PackedPoint;
+import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.match.changes.Change;
 import io.cutwatch.checker.match.elimination.KeptInterval;
+import io.cutwatch.checker.match.elimination.WallLimits;
 import io.cutwatch.checker.match.elimination.WatchContext;
 import io.cutwatch.checker.match.families.Families;
 import io.cutwatch.checker.match.families.FamilySearch;
+import io.cutwatch.checker.match.keys.Barrier;
 import io.cutwatch.checker.match.keys.Newcomer;
 import io.cutwatch.checker.match.pattern.Atom;
 import io.cutwatch.checker.match.pattern.Binding;
@@ -276,7 +276,9 @@ final class Pairing implements ValueTracks.Holder, Rivals.Visitor {
   private long countFollowed(long rival) {
     int holder = tracks.timeline(rival);
     return comparison.relation() == Relation.EQUAL
-        ? Math.max(0, tracks.countWhile(rival, at -> newcomer.plainlyFollows(PackedPoint.of(holder, at))) - 1)
+        ? Math.max(
+            0,
+            tracks.countWhile(rival, at -> newcomer.plainlyFollows(PackedPoint.of(holder, at))) - 1)
         : 0;
   }
 

@@ -1,19 +1,19 @@
 package io.cutwatch.checker.match.gauges;
 
-import java.util.function.LongUnaryOperator;
-import io.cutwatch.checker.match.keys.Newcomer;
-import io.cutwatch.checker.match.keys.Barrier;
 import static io.cutwatch.checker.scratch.Scratch.NULL;
 
 import io.cutwatch.checker.derived.Sought;
 import io.cutwatch.checker.index.Effort;
 import io.cutwatch.checker.match.elimination.Shard;
+import io.cutwatch.checker.match.keys.Barrier;
+import io.cutwatch.checker.match.keys.Newcomer;
 import io.cutwatch.checker.scratch.FreeLists;
 import io.cutwatch.checker.scratch.HashIndex;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Prefetch;
 import io.cutwatch.checker.scratch.Saver;
 import io.cutwatch.checker.scratch.Scratch;
+import java.util.function.LongUnaryOperator;
 
 /**
  * Finds, for a value track on one side of a comparison, those on the other that may have a sought
@@ -187,7 +187,8 @@ final class Rivals {
 
   private void widenLeaf(long link, long track, long least, long most) {
     long tree = scratch.get(link);
-    long node = tree == NULL ? 0 : scratch.get(sideOf(track) + CAPACITY) + scratch.get(track + PLACE);
+    long node =
+        tree == NULL ? 0 : scratch.get(sideOf(track) + CAPACITY) + scratch.get(track + PLACE);
     while (node > 0 && ranges.widen(tree + Ranges.WORDS * node, least, most)) {
       node /= 2;
     }

@@ -1,8 +1,7 @@
 package io.cutwatch.checker.match.keys;
 
-import org.agrona.collections.LongArrayList;
-import io.cutwatch.checker.causality.CommonCauses;
 import io.cutwatch.checker.causality.Absentees;
+import io.cutwatch.checker.causality.CommonCauses;
 import io.cutwatch.checker.causality.Handoffs;
 import io.cutwatch.checker.index.PackedPoint;
 import io.cutwatch.checker.index.RunIndex;
@@ -11,6 +10,7 @@ import io.cutwatch.checker.match.changes.Change;
 import io.cutwatch.checker.match.elimination.DoubtGaps;
 import io.cutwatch.checker.match.elimination.WallLimits;
 import io.cutwatch.checker.match.elimination.WatchContext;
+import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** The rise of a flag that a matcher is looking at, and what it rules out. */

@@ -1,17 +1,16 @@
 package io.cutwatch.checker.match.keys;
 
-import io.cutwatch.checker.index.Effort;
-import org.agrona.collections.LongArrayList;
-import java.util.Arrays;
-import io.cutwatch.checker.match.elimination.Shard;
-import io.cutwatch.checker.index.PackedPoint;
 import static io.cutwatch.checker.scratch.Scratch.NULL;
 
-import io.cutwatch.checker.index.Timeline;
+import io.cutwatch.checker.index.Effort;
+import io.cutwatch.checker.index.PackedPoint;
+import io.cutwatch.checker.match.elimination.Shard;
 import io.cutwatch.checker.scratch.Scratch;
+import java.util.Arrays;
 import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
+import org.agrona.collections.LongArrayList;
 
 /**
  * Spares a newcomer from comparing itself with every earlier holder of a key.
@@ -115,7 +114,8 @@ public final class Succession {
     long before = lag == 0 ? Long.MAX_VALUE : firstToStay(group, lag);
     removeActive(group, each -> tracks.lastTime(each) < before && deactivate(group, each));
     scratch.set(
-        word(group, BARRIER), lag == 0 || ends.isEmpty() ? lastOf(track) : newcomer.causeAfter(ends));
+        word(group, BARRIER),
+        lag == 0 || ends.isEmpty() ? lastOf(track) : newcomer.causeAfter(ends));
     scratch.set(word(group, STALE), 0);
   }
 

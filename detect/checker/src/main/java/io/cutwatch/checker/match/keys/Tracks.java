@@ -1,6 +1,5 @@
 package io.cutwatch.checker.match.keys;
 
-import org.agrona.collections.Int2ObjectHashMap;
 import static io.cutwatch.checker.scratch.Scratch.NULL;
 
 import io.cutwatch.checker.index.Hashes;
@@ -16,6 +15,7 @@ import io.cutwatch.checker.scratch.Saver;
 import io.cutwatch.checker.scratch.Scratch;
 import io.cutwatch.checker.scratch.Scratch.Arena;
 import java.util.function.LongPredicate;
+import org.agrona.collections.Int2ObjectHashMap;
 
 /**
  * For each process, flag and key, a <em>track</em> in scratch: the times at which it went up and

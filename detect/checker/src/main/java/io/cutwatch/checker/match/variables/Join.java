@@ -336,7 +336,10 @@ public final class Join {
         key != null
             ? OverlapCollector.ofKey(context, atom.flag(), key, fits)
             : OverlapCollector.on(
-                context, atom.flag(), process == null ? index.rivalsOfAnyKey(atom.flag()) : List.of(process), fits);
+                context,
+                atom.flag(),
+                process == null ? index.rivalsOfAnyKey(atom.flag()) : List.of(process),
+                fits);
     push(holderSets(atom, rivals, free, free.size()), at + 1);
     return true;
   }

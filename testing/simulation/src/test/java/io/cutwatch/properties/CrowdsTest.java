@@ -1,0 +1,167 @@
+package io.cutwatch.properties;
+
+import io.cutwatch.oracle.FlagId;
+import io.cutwatch.oracle.GaugeTest;
+import io.cutwatch.oracle.Scenario;
+import io.cutwatch.oracle.Step;
+import io.cutwatch.oracle.Watch;
+import io.cutwatch.oracle.Watch.Constraint;
+import io.cutwatch.oracle.Watch.Term;
+import io.cutwatch.probe.StampKind;
+import io.cutwatch.properties.Faults.Fault;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/**
+ * Rounds in which a coordinator waits for a crowd, but now and then not for all. A barrier that
+ * stood for one too many, or that let one too many pass, would hide a match.
+ */
+class CrowdsTest {
+  private static final String VERSION = "gauge-version";
+
+  @ParameterizedTest
+  @EnumSource
+  void theAnswersAreTheOracles(StampKind kind) {
+    Seeds.check(
+        kind == StampKind.DIRECT ? 120 : 30,
+        CrowdsTest::generate,
+        (run, seed) -> WholeHistoryTest.agreesWithOracle(run, kind, seed));
+  }
+
+  @Test
+  void aRetentionChangesNoAnswer() {
+    Seeds.check(
+        45,
+        CrowdsTest::generate,
+        (run, seed) -> new RetentionTest().agreesWithOracle(run, StampKind.DIRECT, seed));
+  }
+
+  @Test
+  void missingRecordsAndStampsGiveNoWrongAnswer() {
+    Set<Fault> faults = Set.of(Fault.SPOOL_FULL, Fault.SPOOL_FREED, Fault.BAD_STAMP);
+    Seeds.check(
+        45,
+        CrowdsTest::generate,
+        (run, seed) ->
+            DamageTest.survives(run, StampKind.DIRECT, new RandomFaults(seed, faults, 200), seed));
+  }
+
+  private static Scenario generate(long seed) {
+    var rounds = new Rounds(Seeds.random(seed));
+    for (int round = 1; round <= 10; round++) {
+      rounds.play(round);
+    }
+    return Timed.of(new Scenario(rounds.steps, List.of(watch((int) (seed % 3), rounds.random))));
+  }
+
+  private static Watch watch(int form, Random random) {
+    String relation = List.of(">", ">=", "=").get(random.nextInt(3));
+    long apart = relation.equals(">") ? 1 : 2;
+    List<Term> terms =
+        switch (form) {
+          case 0 -> List.of(term("writing", "$x", "$a"), term("frozen", "$y", "$b"));
+          case 1 ->
+              List.of(
+                  term(side(GaugeTest.Role.LEFT, relation, apart), "$x", "$a"),
+                  term(side(GaugeTest.Role.RIGHT, relation, apart), "$x", "$b"));
+          default ->
+              List.of(
+                  term("holds", "$x", "$a"),
+                  term("waits", "$y", "$a"),
+                  term("holds", "$y", "$b"),
+                  term("waits", "$x", "$b"));
+        };
+    int clause = random.nextInt(6);
+    return new Watch(
+        "crowd",
+        terms,
+        form == 2 ? List.of(new Constraint("$x", "$y")) : List.of(),
+        clause == 0 ? Long.valueOf(random.nextInt(3_000)) : null,
+        clause == 1 && form == 1 ? Long.valueOf(100) : null,
+        clause == 2,
+        null);
+  }
+
+  private static String side(GaugeTest.Role role, String relation, long constant) {
+    return new GaugeTest(role, VERSION, relation, null, null, constant).name();
+  }
+
+  private static Term term(String flag, String key, String process) {
+    return new Term(false, false, flag, key, process);
+  }
+
+  private static final class Rounds {
+    final List<Step> steps = new ArrayList<>();
+    final Random random;
+    private final List<String> workers = new ArrayList<>();
+    private final int lossOdds;
+    private String lastHolder = "w-0";
+
+    Rounds(Random random) {
+      this.random = random;
+      IntStream.range(0, 4 + random.nextInt(6)).forEach(i -> workers.add("w-" + i));
+      lossOdds = List.of(10, 30, 100).get(random.nextInt(3));
+    }
+
+    void play(int round) {
+      Collections.shuffle(workers, random);
+      workers.forEach(worker -> tell("owner", random.nextInt(4) == 0 ? "relay" : worker));
+      for (String worker : workers) {
+        tell("relay", worker);
+        tell(random.nextBoolean() ? "owner" : lastHolder, worker);
+        add(worker, new Step.SetFlag(new FlagId(VERSION, "t"), true, round));
+        hold(worker, "writing", round, () -> lockRows(worker));
+        if (random.nextInt(5 * lossOdds) == 0) {
+          add(worker, new Step.Restart());
+        }
+      }
+      workers.forEach(worker -> tell(worker, "owner"));
+      String freezer = random.nextBoolean() ? "owner" : workers.get(0);
+      tell("owner", freezer);
+      hold(freezer, "frozen", round, () -> {});
+      tell(freezer, "owner");
+      tell("owner", "relay");
+    }
+
+    /** It waits before it has heard of the last holders, and seldom in the wrong order. */
+    private void lockRows(String worker) {
+      int first = random.nextInt(8) == 0 ? 1 : 0;
+      Runnable grant = () -> tell(lastHolder, worker);
+      hold(worker, "waits", first, grant);
+      hold(
+          worker,
+          "holds",
+          first,
+          () -> {
+            hold(worker, "waits", 1 - first, grant);
+            hold(worker, "holds", 1 - first, () -> {});
+          });
+      lastHolder = worker;
+    }
+
+    private void hold(String process, String flag, int key, Runnable meanwhile) {
+      add(process, new Step.SetFlag(new FlagId(flag, "" + key), true));
+      meanwhile.run();
+      add(process, new Step.SetFlag(new FlagId(flag, "" + key), false));
+    }
+
+    private void tell(String from, String to) {
+      if (!from.equals(to) && random.nextInt(lossOdds) > 0) {
+        String message = "m" + steps.size();
+        add(from, new Step.Send(message));
+        add(to, new Step.Receive(message));
+      }
+    }
+
+    private void add(String process, Step.Op op) {
+      steps.add(new Step(process, op, null));
+    }
+  }
+}
