@@ -20,7 +20,6 @@ import io.cutwatch.node.peers.Peer;
 import io.cutwatch.node.peers.Peers;
 import io.cutwatch.node.peers.RemotePeer;
 import io.cutwatch.node.snapshots.DiskPageFile;
-import io.cutwatch.node.snapshots.StateTransfer;
 import io.cutwatch.node.snapshots.Workspace;
 import io.cutwatch.probe.Probe;
 import io.cutwatch.wire.Address;
@@ -115,7 +114,7 @@ class StateTransferTest {
         (id, offset, into, length) ->
             System.arraycopy(client.readHistory(RUN, id, offset, length), 0, into, 0, length);
     try (var disk = new DiskPageFile(copy)) {
-      var pages = new StateTransfer(disk, offered.lengths(), offered.chunks());
+      var pages = offered.transferTo(disk);
       byte[] state = offered.manifest().state();
       Checker checker =
           Checker.restore(

@@ -141,13 +141,8 @@ public final class JobSnapshots implements Resumption.SavedJobs, SnapshotSource,
   }
 
   @Override
-  public byte[] chunk(Job job, long lease, long pages, long offset) {
-    return lender(job).map(lender -> lender.chunk(lease, pages, offset)).orElse(new byte[0]);
-  }
-
-  @Override
-  public byte[] changes(Job job, long lease, long pages, int batch) {
-    return lender(job).map(lender -> lender.changes(lease, pages, batch)).orElse(new byte[0]);
+  public byte[] chunk(Job job, long lease, long offset) {
+    return lender(job).map(lender -> lender.chunk(lease, offset)).orElse(new byte[0]);
   }
 
   @Override

@@ -9,14 +9,7 @@ import io.cutwatch.node.snapshots.StateTransfer;
 import io.cutwatch.node.snapshots.Workspace;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
-import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Iterator;
-import java.util.List;
-import java.util.function.Consumer;
-import java.util.function.IntSupplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,9 +28,6 @@ final class Keeper implements Agent {
   /** It rests for so many times as long as a copy of changes took. */
   private static final int REST_FACTOR = 2;
 
-  /** One sync of everything would hold up the store's syncs, on the same disk. */
-  private static final int BYTES_PER_SYNC = 4 << 20;
-
   private final Job job;
   private final Workspace workspace;
   private final SnapshotSource source;
@@ -47,18 +37,13 @@ final class Keeper implements Agent {
   private long kept;
 
   private long pagesNumber;
-  private @Nullable Copy copy;
-  private @Nullable Long lease;
+  private volatile @Nullable Copy copy;
+  private Lenders.@Nullable Found offered;
   private int failures;
   private volatile boolean stopped;
 
-  /** A snapshot on its way. Each piece fetches some pages, writes them, and gives their size. */
   private record Copy(
-      Offer offer,
-      Manifest manifest,
-      DiskPageFile pages,
-      Iterator<IntSupplier> pieces,
-      long startNanos) {}
+      Lenders.Found of, DiskPageFile pages, StateTransfer transfer, long startNanos) {}
 
   Keeper(Job job, Workspace workspace, SnapshotSource source, Scheduler scheduler) {
     this.job = job;
@@ -72,6 +57,10 @@ final class Keeper implements Agent {
    */
   synchronized void stop() {
     stopped = true;
+    Copy current = copy;
+    if (current != null) {
+      current.transfer().stop();
+    }
   }
 
   @Override
@@ -82,72 +71,43 @@ final class Keeper implements Agent {
         return UNTIL_WOKEN;
       }
       if (copy == null) {
-        begin(source.offerAfter(job, kept), nowNanos);
+        offered = Lenders.Found.at(source, job, source.offerAfter(job, kept));
+        begin(offered, nowNanos);
       }
-      return copy == null ? POLL_NANOS : advance(copy, nowNanos);
+      Copy current = copy;
+      return current == null ? POLL_NANOS : advance(current, nowNanos);
     } catch (IOException | RuntimeException e) {
       failed(e, nowNanos);
       return RETRY_NANOS << Math.min(failures++, MAX_RETRY_DOUBLINGS);
     }
   }
 
-  private synchronized void begin(Offer offer, long nowNanos) throws IOException {
-    Manifest theirs = offer.manifest();
-    lease = theirs == null ? null : offer.lease();
-    if (theirs == null || stopped) {
+  private synchronized void begin(Lenders.@Nullable Found found, long nowNanos) throws IOException {
+    if (found == null || stopped) {
       return;
     }
-    requireRoom(offer);
-    Integer changes = offer.changes();
-    if (changes == null) {
+    requireRoom(found.offer());
+    if (found.offer().whole()) {
       kept = 0;
       pagesNumber = workspace.clearForCopy();
     }
     DiskPageFile pages = workspace.pages(pagesNumber);
-    List<IntSupplier> pieces = new ArrayList<>();
-    if (changes == null) {
-      for (long at : StateTransfer.chunksOf(offer.lengths())) {
-        pieces.add(
-            () ->
-                write(
-                    source.chunk(job, offer.lease(), theirs.pages(), at),
-                    bytes -> pages.write(at, ByteBuffer.wrap(bytes))));
-      }
-    } else {
-      for (int batch : IntStream.range(0, changes).toArray()) {
-        pieces.add(
-            () -> write(source.changes(job, offer.lease(), theirs.pages(), batch), pages::apply));
-      }
-    }
-    var ours = new Manifest(theirs.ledger(), theirs.watchIds(), theirs.state(), pagesNumber);
-    copy = new Copy(offer, ours, pages, pieces.iterator(), nowNanos);
+    copy = new Copy(found, pages, found.transferTo(pages), nowNanos);
   }
 
   /** The copy must not crowd out history, so it leaves as much of the disk free as it takes. */
   private void requireRoom(Offer offer) throws IOException {
     long bytes = offer.lengths().values().stream().reduce(0L, Long::sum);
-    if (workspace.freeBytes() < (offer.changes() == null ? 2 * bytes : bytes)) {
+    if (workspace.freeBytes() < (offer.whole() ? 2 * bytes : bytes)) {
       kept = 0;
       workspace.erase();
       throw new IOException("the disk is too full for a copy");
     }
   }
 
-  private synchronized int write(byte[] fetched, Consumer<byte[]> writer) {
-    if (fetched.length == 0 || stopped) {
-      throw new IllegalStateException("the copy was called off");
-    }
-    writer.accept(fetched);
-    return fetched.length;
-  }
-
   private long advance(Copy current, long nowNanos) throws IOException {
-    for (long bytes = 0; bytes < BYTES_PER_SYNC && current.pieces().hasNext(); ) {
-      bytes += current.pieces().next().getAsInt();
-    }
-    current.pages().sync();
-    boolean whole = current.offer().changes() == null;
-    if (current.pieces().hasNext()) {
+    boolean whole = current.of().offer().whole();
+    if (!current.transfer().copySome()) {
       return whole ? scheduler.nanoTime() - nowNanos : 0;
     }
     store(current);
@@ -155,26 +115,28 @@ final class Keeper implements Agent {
     return whole ? 0 : REST_FACTOR * (scheduler.nanoTime() - current.startNanos());
   }
 
-  private synchronized void store(Copy whole) throws IOException {
+  private synchronized void store(Copy done) throws IOException {
     if (!stopped) {
-      workspace.store(whole.manifest());
-      kept = whole.offer().number();
+      Manifest theirs = done.of().manifest();
+      var ours = new Manifest(theirs.ledger(), theirs.watchIds(), theirs.state(), pagesNumber);
+      workspace.store(ours);
+      kept = done.of().offer().number();
       failures = 0;
-      workspace.keepOnly(whole.manifest());
-      whole.pages().shrinkTo(whole.offer().lengths());
+      workspace.keepOnly(ours);
+      done.pages().shrinkTo(done.of().offer().lengths());
     }
   }
 
   private void endCopy() throws IOException {
     Copy ended = copy;
-    Long held = lease;
+    Lenders.Found held = offered;
     copy = null;
-    lease = null;
+    offered = null;
     if (ended != null) {
       ended.pages().close();
     }
     if (held != null) {
-      source.endLease(job, held);
+      held.endLease().run();
     }
   }
 

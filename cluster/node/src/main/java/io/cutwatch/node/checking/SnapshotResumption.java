@@ -26,7 +26,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.System.Logger.Level;
 import java.nio.file.FileSystemException;
-import java.time.Duration;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -38,12 +37,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class SnapshotResumption implements Resumption {
   private static final System.Logger LOG = System.getLogger(SnapshotResumption.class.getName());
-  private static final long SNAPSHOT_NANOS = Duration.ofSeconds(30).toNanos();
-
-  /** A keeper gets a new snapshot once it would have this much work to do again. */
-  private static final long KEEPER_WORK_NANOS = Duration.ofMillis(400).toNanos();
-
-  private static final long LEAST_SPACING_NANOS = Duration.ofSeconds(2).toNanos();
 
   /** From a snapshot this young it catches up in seconds, which spares a copy of the whole file. */
   private static final long YOUNG_MICROS = 40_000_000;
@@ -61,7 +54,8 @@ final class SnapshotResumption implements Resumption {
   private static final Set<Peer.Index> CAN_SAVE =
       Set.of(Peer.Index.OPEN, Peer.Index.BEHIND, Peer.Index.SAVED, Peer.Index.STARTING);
 
-  private record Open(Checker checker, Outbox outbox, SnapshotWriter writer) {}
+  private record Open(
+      Checker checker, Outbox outbox, SnapshotWriter writer, SnapshotSchedule schedule) {}
 
   private final Job job;
   private final LedgerView ledger;
@@ -87,9 +81,6 @@ final class SnapshotResumption implements Resumption {
   /** The page file of the stored snapshot. */
   private long storedPages;
 
-  private long snapshotNanos;
-  private long lastSnapshotNanos;
-  private long workSinceSnapshotNanos;
   private boolean saved;
   private volatile boolean borrowing;
 
@@ -158,7 +149,7 @@ final class SnapshotResumption implements Resumption {
 
     borrowing = other != null;
     endLease = other == null ? () -> {} : other.endLease();
-    transfer = other == null ? null : new StateTransfer(pages, other.lengths(), other.chunks());
+    transfer = other == null ? null : other.transferTo(pages);
     if (transfer != null) {
       copyInBackground(transfer);
     }
@@ -180,15 +171,10 @@ final class SnapshotResumption implements Resumption {
       from.watchIds().forEach(outbox::open);
     }
     var writer = new SnapshotWriter(this::store, file, config.background(), wake);
-    open = new Open(checker, outbox, writer);
+    boolean takesOver = other != null || (run != null && donorIn(run).isPresent());
+    open = new Open(checker, outbox, writer, new SnapshotSchedule(takesOver, nowNanos));
     lastBegun = false;
     rested = false;
-    // Racers start together, and should not both be writing at once.
-    long firstNanos = SNAPSHOT_NANOS / 2 + Math.floorMod(nowNanos, SNAPSHOT_NANOS);
-    // Whoever this takes over from goes on until it is saved.
-    snapshotNanos =
-        nowNanos + (other != null || (run != null && donorIn(run).isPresent()) ? 0 : firstNanos);
-    lastSnapshotNanos = nowNanos;
     return checker;
   }
 
@@ -287,24 +273,23 @@ final class SnapshotResumption implements Resumption {
     boolean more = needsRequests.work(() -> job.shareIn(run), current.checker(), current.outbox());
     unreadableTries = busy ? unreadableTries : 0;
     long stepNanos = config.scheduler().nanoTime() - nowNanos;
-    workSinceSnapshotNanos += stepNanos;
-    if (hasAllPages() && config.saves() && current.writer().isIdle() && isDue(busy, nowNanos)) {
+    SnapshotSchedule schedule = current.schedule();
+    schedule.worked(stepNanos);
+    if (hasAllPages()
+        && config.saves()
+        && current.writer().isIdle()
+        && isDue(schedule, busy, nowNanos)) {
       beginSnapshot(current);
-      snapshotNanos = nowNanos + SNAPSHOT_NANOS;
-      lastSnapshotNanos = nowNanos;
-      workSinceSnapshotNanos = 0;
+      schedule.begun(nowNanos);
     }
     return writeFor(stepNanos / 2, current.writer()) || more;
   }
 
-  private boolean isDue(boolean busy, long nowNanos) {
+  private boolean isDue(SnapshotSchedule schedule, boolean busy, long nowNanos) {
     boolean forKeeper =
-        lender.keeperWaits()
-            && !busy
-            && workSinceSnapshotNanos >= KEEPER_WORK_NANOS
-            && nowNanos - lastSnapshotNanos >= LEAST_SPACING_NANOS;
+        lender.keeperWaits() && !busy && schedule.isDueForKeeper(lender.changedBytes(), nowNanos);
     // During a transfer no page is reused, so each snapshot would take disk for all that changed.
-    return ((forKeeper || nowNanos - snapshotNanos >= 0) && !lender.isLeased())
+    return ((forKeeper || schedule.isDue(busy, nowNanos)) && !lender.isLeased())
         || lender.wantsSnapshot();
   }
 

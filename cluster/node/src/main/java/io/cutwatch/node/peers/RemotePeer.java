@@ -70,13 +70,8 @@ public final class RemotePeer implements Peer, SnapshotSource {
   }
 
   @Override
-  public byte[] chunk(Job job, long lease, long pages, long offset) {
-    return getBytes(job.target("/peer/chunk", "lease", lease, "pages", pages, "offset", offset));
-  }
-
-  @Override
-  public byte[] changes(Job job, long lease, long pages, int batch) {
-    return getBytes(job.target("/peer/changes", "lease", lease, "pages", pages, "batch", batch));
+  public byte[] chunk(Job job, long lease, long offset) {
+    return getBytes(job.target("/peer/chunk", "lease", lease, "offset", offset));
   }
 
   @Override

@@ -6,9 +6,7 @@ import io.cutwatch.node.snapshots.Offer;
 public interface SnapshotSource {
   Offer offerAfter(Job job, long kept);
 
-  byte[] chunk(Job job, long lease, long pages, long offset);
-
-  byte[] changes(Job job, long lease, long pages, int batch);
+  byte[] chunk(Job job, long lease, long offset);
 
   void endLease(Job job, long lease);
 }

@@ -120,12 +120,14 @@ final class RunRetainer {
     Retention dated = ages.bySteadyClock(retention);
     long lastClaimant = claims.lastClaimant(run, dated, nowMicros);
     boolean latecomer = retention.hasLatecomer(run.watches(), lastClaimant);
-    boolean due =
-        (nowMicros >= dated.newest().madeMicros() + spacingMicros + waitMicros
-                && !retention.awaitsTrim())
-            || (latecomer && retention.bases().size() > 1);
+    long overdueMicros = nowMicros - (dated.newest().madeMicros() + spacingMicros + waitMicros);
+    boolean again = latecomer && retention.bases().size() > 1;
+    boolean due = again || (overdueMicros >= 0 && !retention.awaitsTrim());
     if (due && !making && nowMicros >= notBeforeMicros) {
-      beginBase(run, retention, lead, lastClaimant, nowMicros);
+      boolean mayWait = !again && overdueMicros < 1_000 * retention.retainMillis();
+      if (run.watches().isEmpty() || isFreeToMake(lead, mayWait)) {
+        beginBase(run, retention, lastClaimant, nowMicros);
+      }
     }
     if (!latecomer) {
       trim(run, retention, dated, lastClaimant, nowMicros, waitMicros);
@@ -247,14 +249,23 @@ final class RunRetainer {
     return latest != null && latest.after() == oldest.number() ? latest : null;
   }
 
-  /** Only the few nodes that check the lead job try, since each try reads the history. */
-  private void beginBase(
-      Run run, Retention retention, Job lead, long lastClaimant, long nowMicros) {
-    if (!run.watches().isEmpty() && parts.peers().local().health().checking(lead) == null) {
+  /**
+   * Only the few nodes that check the lead job try, since each try reads the history. A backlog
+   * goes first while the disk has room for as much history again.
+   */
+  private boolean isFreeToMake(Job lead, boolean mayWait) {
+    NodeHealth health = parts.peers().local().health();
+    NodeHealth.Checking checking = health.checking(lead);
+    if (checking == null) {
       // The retainer makes no more tries, so what held back its last would be shown for ever.
       held = Held.NOTHING;
-      return;
+      return false;
     }
+    boolean hasRoom = health.diskFreeBytes() > Headroom.BYTES + health.store().diskBytes();
+    return !(mayWait && checking.behind() && hasRoom);
+  }
+
+  private void beginBase(Run run, Retention retention, long lastClaimant, long nowMicros) {
     making = true;
     notBeforeMicros = nowMicros + retention.retainMillis() * 1_000 / TRIES_PER_RETENTION;
     background.execute(() -> make(run, retention, lastClaimant, nowMicros));

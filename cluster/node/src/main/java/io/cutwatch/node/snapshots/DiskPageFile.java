@@ -143,19 +143,15 @@ public final class DiskPageFile implements PageFile, AutoCloseable {
     }
   }
 
-  /** Reads with no channel left open, and makes no file. What is not there reads as zeros. */
-  byte[] peek(long offset, int length) {
-    ByteBuffer into = ByteBuffer.allocate(length);
-    peekAll(PageFile.partOf(offset), Map.of(offset, into));
-    return into.array();
-  }
-
-  /** The same for extents of one part: of each its offset, its length and its bytes. */
-  byte[] pack(List<ChangedPages.Extent> extents) {
+  /**
+   * Of each extent of one part: its offset, its length and its bytes. It leaves no channel open,
+   * and makes no file. What is not there reads as zeros.
+   */
+  byte[] pack(List<PageSet.Extent> extents) {
     int size = extents.stream().mapToInt(each -> Long.BYTES + Integer.BYTES + each.length()).sum();
     ByteBuffer packed = ByteBuffer.allocate(size);
     Map<Long, ByteBuffer> places = new LinkedHashMap<>();
-    for (ChangedPages.Extent extent : extents) {
+    for (PageSet.Extent extent : extents) {
       packed.putLong(extent.offset()).putInt(extent.length());
       places.put(extent.offset(), take(packed, extent.length()));
     }
@@ -164,7 +160,7 @@ public final class DiskPageFile implements PageFile, AutoCloseable {
   }
 
   /** Writes what another file has packed. */
-  public void apply(byte[] packed) {
+  void unpack(byte[] packed) {
     for (ByteBuffer left = ByteBuffer.wrap(packed); left.hasRemaining(); ) {
       write(left.getLong(), take(left, left.getInt()));
     }

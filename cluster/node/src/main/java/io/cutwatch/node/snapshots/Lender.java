@@ -1,6 +1,6 @@
 package io.cutwatch.node.snapshots;
 
-import io.cutwatch.node.snapshots.ChangedPages.Extent;
+import io.cutwatch.node.snapshots.PageSet.Extent;
 import io.cutwatch.os.Daemons;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -10,23 +10,28 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
+import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Stores a job's snapshots, and gives them to other nodes: whole to a {@link StateTransfer}, and as
- * changes to a keeper. While a lease runs, the checker reuses no page of an older snapshot, and
- * stores a new one only for another transfer. So a transfer may take any time. Thread-safe.
+ * Stores a job's snapshots, and gives another node's {@link StateTransfer} the pages that it lacks.
+ * While a lease runs, the checker reuses no page of an older snapshot, and stores a new one only
+ * for another transfer. So a transfer may take any time. Thread-safe.
  */
 public final class Lender {
   /** How long an offer waits for a fresh snapshot, since the other node must catch up from it. */
   public static final Duration PATIENCE = Duration.ofSeconds(2);
 
+  private static final byte[] NOTHING = {};
+
   /** Each read renews it. */
   private static final long LEASE_NANOS = Duration.ofSeconds(15).toNanos();
 
-  private record Lease(long endNanos, List<List<Extent>> changes) {}
+  private static final class Lease {
+    long endNanos;
+    volatile LongFunction<byte[]> chunks = offset -> NOTHING;
+  }
 
   private final Workspace workspace;
   private final LongSupplier nanoTime;
@@ -38,13 +43,14 @@ public final class Lender {
   private final Map<Long, Lease> leases = new HashMap<>();
 
   /** What was written between the last two snapshots; null if that is not known. */
-  private @Nullable ChangedPages changed;
+  private @Nullable PageSet changed;
 
   /** Null if the checker does not go on from the stored snapshot. */
-  private @Nullable ChangedPages written = new ChangedPages();
+  private @Nullable PageSet written = new PageSet();
 
   private volatile @Nullable CompletableFuture<Boolean> wanted;
   private volatile boolean keeperWaits;
+  private volatile long changedBytes;
   private long lastLease;
   private long number;
 
@@ -90,50 +96,56 @@ public final class Lender {
       if (kept == number || !workspace.hasSnapshot()) {
         return Offer.NONE;
       }
-      List<List<Extent>> batches = changesAfter(kept);
-      long lease = grant(batches == null ? List.of() : batches);
-      try {
-        Manifest manifest = workspace.load();
-        Integer count = batches == null ? null : batches.size();
-        return manifest == null
-            ? Offer.NONE
-            : new Offer(
-                manifest, lease, workspace.pages(manifest.pages()).lengths(), number, count);
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
+      var lease = new Lease();
+      long name = grant(lease);
+      Manifest manifest = load();
+      if (manifest == null) {
+        return Offer.NONE;
       }
+      DiskPageFile pages = workspace.pages(manifest.pages());
+      Map<Integer, Long> lengths = pages.lengths();
+      PageSet changes = changesAfter(kept);
+      Map<Long, List<Extent>> chunks =
+          (changes == null ? PageSet.whole(lengths) : changes).chunks();
+      lease.chunks =
+          offset -> chunks.containsKey(offset) ? pages.pack(chunks.get(offset)) : NOTHING;
+      return new Offer(
+          manifest, name, lengths, number, List.copyOf(chunks.keySet()), changes == null);
+    }
+  }
+
+  private @Nullable Manifest load() {
+    try {
+      return workspace.load();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 
   /** Any snapshot after the next may lie where the kept one does, and so must be copied whole. */
-  private synchronized @Nullable List<List<Extent>> changesAfter(long kept) {
-    return kept + 1 == number && changed != null ? changed.batches() : null;
+  private synchronized @Nullable PageSet changesAfter(long kept) {
+    return kept + 1 == number ? changed : null;
   }
 
-  private synchronized long grant(List<List<Extent>> batches) {
-    leases.put(++lastLease, new Lease(nanoTime.getAsLong() + LEASE_NANOS, batches));
+  private synchronized long grant(Lease lease) {
+    leases.put(++lastLease, lease);
+    renew(lastLease);
     return lastLease;
   }
 
-  private synchronized @Nullable Lease renew(long lease) {
-    return leases.computeIfPresent(
-        lease, (same, old) -> new Lease(nanoTime.getAsLong() + LEASE_NANOS, old.changes()));
+  private synchronized @Nullable Lease renew(long name) {
+    Lease lease = leases.get(name);
+    if (lease != null) {
+      lease.endNanos = nanoTime.getAsLong() + LEASE_NANOS;
+    }
+    return lease;
   }
 
-  /** One chunk of an offer's pages; or nothing, if its lease has ended. */
-  public byte[] chunk(long lease, long pages, long offset) {
-    return readUnder(lease, held -> workspace.pages(pages).peek(offset, StateTransfer.CHUNK_BYTES));
-  }
-
-  /** One batch of an offer's changes, for {@link DiskPageFile#apply}; or nothing, as above. */
-  public byte[] changes(long lease, long pages, int batch) {
-    return readUnder(lease, held -> workspace.pages(pages).pack(held.changes().get(batch)));
-  }
-
-  private byte[] readUnder(long lease, Function<Lease, byte[]> read) {
+  /** One of an offer's chunks; or nothing, if its lease has ended. */
+  public byte[] chunk(long lease, long offset) {
     Lease held = renew(lease);
-    byte[] bytes = held == null ? new byte[0] : read.apply(held);
-    return renew(lease) == null ? new byte[0] : bytes;
+    byte[] bytes = held == null ? NOTHING : held.chunks.apply(offset);
+    return renew(lease) == null ? NOTHING : bytes;
   }
 
   public synchronized void endLease(long lease) {
@@ -150,9 +162,14 @@ public final class Lender {
     return keeperWaits;
   }
 
+  /** How much a keeper had to fetch of the last snapshot, if it had the one before. */
+  public long changedBytes() {
+    return changedBytes;
+  }
+
   public synchronized boolean isLeased() {
     long nowNanos = nanoTime.getAsLong();
-    return leases.values().stream().anyMatch(lease -> nowNanos - lease.endNanos() < 0);
+    return leases.values().stream().anyMatch(lease -> nowNanos - lease.endNanos < 0);
   }
 
   /** The checker has written to its page file. */
@@ -175,7 +192,8 @@ public final class Lender {
 
   private synchronized void countSnapshot() {
     changed = written;
-    written = new ChangedPages();
+    changedBytes = changed == null ? 0 : changed.bytes();
+    written = new PageSet();
     keeperWaits = false;
     number++;
   }

@@ -1,5 +1,6 @@
 package io.cutwatch.node.snapshots;
 
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -10,14 +11,15 @@ import org.jspecify.annotations.Nullable;
  * @param lease names it when its pages are asked for
  * @param lengths by part of the page file
  * @param number tells it from all other snapshots of this job on that node
- * @param changes in how many batches the pages come that differ from those of the snapshot that the
- *     other node has; null if it must copy them all
+ * @param chunks the offset of each chunk of the pages that the other node lacks
+ * @param whole it lacks them all, and not just those that differ from the snapshot that it has
  */
 public record Offer(
     @Nullable Manifest manifest,
     long lease,
     Map<Integer, Long> lengths,
     long number,
-    @Nullable Integer changes) {
-  public static final Offer NONE = new Offer(null, 0, Map.of(), 0, null);
+    List<Long> chunks,
+    boolean whole) {
+  public static final Offer NONE = new Offer(null, 0, Map.of(), 0, List.of(), true);
 }

@@ -233,7 +233,7 @@ class ResumptionTest {
     node.storeSnapshot();
     List<Long> sizes = new ArrayList<>();
     for (int round = 0; round < 12; round++) {
-      node.snapshots.chunk(JOB, node.offer.lease(), node.offer.manifest().pages(), 0);
+      node.snapshots.chunk(JOB, node.offer.lease(), 0);
       takeTurns(round % 3 == 0 ? 5_000 : 1);
       time.pass(Duration.ofSeconds(10));
       sizes.add(node.workspace().pages(1).lengths().values().stream().reduce(0L, Long::sum));
@@ -622,21 +622,19 @@ class ResumptionTest {
     }
 
     Lenders.Found lend(Job job, Set<Peer.Index> states) {
-      Manifest manifest = offer.manifest();
-      if (manifest == null || gone) {
+      if (offer.manifest() == null || gone) {
         return null;
       }
       gone = dieAfterOffering;
       offeredBytes = offer.lengths().values().stream().mapToLong(Long::longValue).sum();
       return new Lenders.Found(
-          manifest,
-          offer.lengths(),
+          offer,
           offset -> {
             if (gone) {
               throw new UncheckedIOException(new IOException("refused"));
             }
             chunksGiven++;
-            return snapshots.chunk(job, offer.lease(), manifest.pages(), offset);
+            return snapshots.chunk(job, offer.lease(), offset);
           },
           () -> snapshots.endLease(job, offer.lease()));
     }

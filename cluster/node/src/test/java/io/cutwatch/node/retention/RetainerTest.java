@@ -8,6 +8,10 @@ import io.cutwatch.ledger.LocalLedger;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.node.checking.Plans;
 import io.cutwatch.node.checking.Scheduler;
+import io.cutwatch.node.peers.Job;
+import io.cutwatch.node.peers.NodeHealth;
+import io.cutwatch.node.peers.Peer;
+import io.cutwatch.node.peers.Peers;
 import io.cutwatch.wire.Address;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
@@ -19,6 +23,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** When a node trims to a base, whatever the wall clocks say. */
@@ -33,6 +38,8 @@ class RetainerTest {
   private Retainer retainer;
   private long wallMicros = MADE_MICROS;
   private long nanos;
+  private int tries;
+  private NodeHealth health = new NodeHealth(null, 0, 0, null, List.of(), List.of());
 
   @BeforeEach
   void startRun() {
@@ -141,6 +148,31 @@ class RetainerTest {
     assertThat(isTrimmed()).isFalse();
   }
 
+  @ParameterizedTest
+  @CsvSource({"false, 1000, 30", "true, 1000, 90", "true, 10, 30"})
+  void aBaseWaitsForABacklogForOneRetentionAtMostAndOnlyWhileTheDiskHasRoom(
+      boolean behind, long freeGigabytes, int secondsBetweenBases) {
+    commit(new Command.AddWatches("r", List.of(new WatchSpec("w", "up@a", null))));
+    var checking =
+        new NodeHealth.Checking(Job.whole("r"), behind, false, null, 0, NodeHealth.Pace.UNKNOWN);
+    health =
+        new NodeHealth(
+            new NodeHealth.Quorum(true, true, true, 1, ""),
+            freeGigabytes << 30,
+            0,
+            new NodeHealth.Store(20L << 30, 0, false, null),
+            List.of(checking),
+            List.of());
+
+    int seconds = 0;
+    for (retainer.step(nanos); tries == 0 && seconds < 1_000; retainer.step(nanos)) {
+      nanos += 1_000_000_000;
+      seconds++;
+    }
+
+    assertThat(seconds).isEqualTo(secondsBetweenBases);
+  }
+
   private void assertTrimAfter(int seconds) {
     pass(seconds);
     assertThat(isTrimmed()).as("trimmed too soon").isFalse();
@@ -182,10 +214,17 @@ class RetainerTest {
                     method.isDefault()
                         ? InvocationHandler.invokeDefault(self, method, args)
                         : method.getName().equals("nanoTime") ? nanos : wallMicros);
+    var local =
+        (Peer)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {Peer.class},
+                (self, any, args) -> health);
+    var peers = new Peers(SELF, node -> local, () -> List.of(SELF), Runnable::run);
     var plans = new Plans(SELF, ledger.view(), () -> List.of(SELF));
     retainer =
         new Retainer(
-            new Retainer.Parts(ledger, null, null, plans, clock, task -> {}, null),
+            new Retainer.Parts(ledger, null, peers, plans, clock, task -> tries++, null),
             root.resolve("ages"));
   }
 }

@@ -34,7 +34,6 @@ public final class PeerRoutes implements Routes {
     routes.get("/peer/offer", request -> answer(request, local.offer(job(request))));
     routes.get("/peer/offer-after", this::offerAfter);
     routes.get("/peer/chunk", this::chunk);
-    routes.get("/peer/changes", this::changes);
     routes.get(
         "/peer/end-lease",
         request -> local.snapshots().endLease(job(request), Routes.number(request, "lease")));
@@ -66,29 +65,13 @@ public final class PeerRoutes implements Routes {
     byte[] chunk =
         local
             .snapshots()
-            .chunk(
-                job(request),
-                Routes.number(request, "lease"),
-                Routes.number(request, "pages"),
-                Routes.number(request, "offset"));
+            .chunk(job(request), Routes.number(request, "lease"), Routes.number(request, "offset"));
     request.contentType(ContentType.OCTET_STREAM).result(chunk);
   }
 
   private void offerAfter(Context request) {
     Offer offer = local.snapshots().offerAfter(job(request), Routes.number(request, "kept"));
     request.contentType(ContentType.OCTET_STREAM).result(Codec.encode(offer));
-  }
-
-  private void changes(Context request) {
-    byte[] batch =
-        local
-            .snapshots()
-            .changes(
-                job(request),
-                Routes.number(request, "lease"),
-                Routes.number(request, "pages"),
-                Routes.count(request, "batch", 0));
-    request.contentType(ContentType.OCTET_STREAM).result(batch);
   }
 
   private void survey(Context request) {
