@@ -658,6 +658,7 @@ their file names.
 - [Two common forms of webhook URL delivered nothing](webhook-url-forms.md)
 - [After a kill, each rise walked through the dead process's intervals](while-alive-quadratic-after-kill.md)
 - [One detection of over 15 MiB stopped every watch of its run](wide-detection-stops-all-watches.md)
+- [Wide matches were dropped, or given ends that were too early](wide-match-dropped-between-turns.md)
 - [A shipper of the wrong project erased the trace of a deleted spool](wrong-project-shipper-never-held.md)
 - [The loss of a zone during a leave stopped the ledger](zone-lost-during-a-leave.md)
 - [`status` let a zone go that had every copy](zone-status-ignores-missing-copies.md)

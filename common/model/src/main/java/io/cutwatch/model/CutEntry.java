@@ -88,6 +88,26 @@ public record CutEntry(
         null);
   }
 
+  public CutEntry withClock(Map<String, Long> other, boolean isBound) {
+    return new CutEntry(
+        process,
+        history,
+        interval,
+        intervalIsBound,
+        from,
+        until,
+        other,
+        isBound,
+        open,
+        exited,
+        startMicros,
+        endMicros,
+        note,
+        unstamped,
+        values,
+        hold);
+  }
+
   public boolean neverEnds() {
     return hold != null && hold.endless;
   }

@@ -115,7 +115,7 @@ final class ShardTask implements Runnable {
     this.run = run;
     this.pager = pager;
     turnEffort = run.thresholds().turnEffort();
-    effort = new Effort(pager);
+    effort = new Effort(pager, run.thresholds());
     handoffs = new Handoffs(run, effort);
   }
 

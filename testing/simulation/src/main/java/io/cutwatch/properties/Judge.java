@@ -1,6 +1,7 @@
 package io.cutwatch.properties;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.Detection;
@@ -83,10 +84,7 @@ public final class Judge {
       require(Objects.equals(entry.note(), noteAtStartOf(truth)), "wrong note", detection);
       require(
           Objects.equals(entry.startMicros(), truth.startMicros()), "wrong start time", detection);
-      require(
-          entry.open() || Objects.equals(entry.endMicros(), truth.aliveMicros()),
-          "wrong end time",
-          detection);
+      require(hasATrueEnd(entry, truth), "wrong end time", detection);
     }
     if (detection.cut().stream().noneMatch(entry -> entry.open() || entry.startMicros() == null)) {
       Watch atOnce = new Watch("", List.of(), 0L, null);
@@ -100,6 +98,19 @@ public final class Judge {
           detection);
     }
     return isFirst(detection, match);
+  }
+
+  /** An open interval ends when it was last seen to hold. An outage may hold as long as the run. */
+  private static boolean hasATrueEnd(CutEntry entry, Interval truth) {
+    Long end = entry.endMicros();
+    if (!entry.open()) {
+      return Objects.equals(end, truth.aliveMicros());
+    }
+    if (end == null) {
+      return truth.startMicros() == null;
+    }
+    return end >= requireNonNullElse(truth.startMicros(), end)
+        && (truth.uptime() != null || end <= requireNonNullElse(truth.aliveMicros(), end));
   }
 
   private boolean isFirst(Detection detection, Match match) {

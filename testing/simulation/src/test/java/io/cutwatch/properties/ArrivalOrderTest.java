@@ -69,7 +69,8 @@ class ArrivalOrderTest {
             recording,
             new Host.Share(0, 1),
             found -> {},
-            seed -> new ShuffledRunner(seed, threads));
+            seed -> new ShuffledRunner(seed, threads),
+            Limits.draw(random, recording));
     host.play(Judge.watches(scenario), Runs.facts(recording));
     return host;
   }

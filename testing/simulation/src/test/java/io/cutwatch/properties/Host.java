@@ -11,10 +11,12 @@ import io.cutwatch.checker.index.Thresholds;
 import io.cutwatch.checker.scratch.Snapshot;
 import io.cutwatch.model.Conclusion;
 import io.cutwatch.model.Detection;
+import io.cutwatch.model.Gap;
 import io.cutwatch.model.Insight;
 import io.cutwatch.model.Pieces;
 import io.cutwatch.model.RunFacts;
 import io.cutwatch.model.WatchSpec;
+import io.cutwatch.oracle.Scenario;
 import io.cutwatch.properties.Recording.History;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -46,6 +48,7 @@ final class Host implements Findings {
   private final Random random;
   private final Recording recording;
   private final Share share;
+  private final Thresholds thresholds;
   private final LongFunction<ShuffledRunner> runners;
 
   private final Consumer<Detection> detections;
@@ -66,7 +69,7 @@ final class Host implements Findings {
   private long nowNanos;
 
   Host(Random random, Recording recording, Share share, Consumer<Detection> detections) {
-    this(random, recording, share, detections, ShuffledRunner::new);
+    this(random, recording, share, detections, ShuffledRunner::new, Limits.draw(random, recording));
   }
 
   Host(
@@ -74,7 +77,9 @@ final class Host implements Findings {
       Recording recording,
       Share share,
       Consumer<Detection> detections,
-      LongFunction<ShuffledRunner> runners) {
+      LongFunction<ShuffledRunner> runners,
+      Thresholds thresholds) {
+    this.thresholds = thresholds;
     this.runners = runners;
     this.random = random;
     this.recording = recording;
@@ -86,10 +91,10 @@ final class Host implements Findings {
   private Checker start(byte[] checkpoint) {
     long memoryBytes = memoryBytes();
     long seed = random.nextLong();
-    Thresholds thresholds = Thresholds.USUAL.with(Staging.shortcuts(seed));
+    Thresholds varied = thresholds.with(Staging.shortcuts(seed));
     var resources =
         new Checker.Resources(
-            this::read, scratch, memoryBytes, runners.apply(seed), Overflow.NONE, thresholds);
+            this::read, scratch, memoryBytes, runners.apply(seed), Overflow.NONE, varied);
     return checkpoint == null
         ? Checker.at(Base.START, resources, this)
         : Checker.restore(checkpoint, Base.START, resources, this);
@@ -150,13 +155,52 @@ final class Host implements Findings {
     room = true;
   }
 
+  /**
+   * Confirms each step of the scenario by itself, with about one turn of the checker after it, and
+   * never crashes. Now and then the checker may finish all that it has begun.
+   *
+   * @param onRest is then told of each history when it was last seen
+   */
+  void playStepByStep(Scenario scenario, Consumer<Map<Long, Long>> onRest) {
+    Judge.watches(scenario).forEach(this::addWatch);
+    Map<String, History> histories = new HashMap<>();
+    recording.histories().forEach(history -> histories.put(history.process(), history));
+    boolean pressure = random.nextInt(3) == 0;
+    for (int i = 0; i < scenario.steps().size(); i++) {
+      confirm(histories.get(scenario.steps().get(i).process()).id(), recording.lengthAfter(i));
+      room = !pressure || random.nextBoolean();
+      step();
+      if (random.nextInt(16) == 0) {
+        rest();
+        Map<Long, Long> seen = new HashMap<>();
+        confirmed.forEach((id, length) -> seen.put(id, recording.history(id).aliveMicros(length)));
+        onRest.accept(seen);
+      }
+    }
+    recording.histories().forEach(history -> confirm(history.id(), history.bytes().length));
+  }
+
+  private void confirm(long history, long length) {
+    announce(history, confirmed.merge(history, (int) length, Math::max));
+  }
+
+  /** As {@link #settle}, with no crash. */
+  void rest() {
+    room = true;
+    settle(0);
+  }
+
   /** Steps until the checker has stayed idle for a while. */
   void settle() {
+    settle(10);
+  }
+
+  private void settle(int unsafeSteps) {
     int idle = 0;
     for (int steps = 0; idle < 30; steps++) {
       assertThat(steps).as("steps without going idle").isLessThan(MAX_STEPS);
       idle = step() || !checker.isLevel() ? 0 : idle + 1;
-      if (steps < 10 && random.nextInt(40) == 0) {
+      if (steps < unsafeSteps && random.nextInt(40) == 0) {
         upset();
       }
     }
@@ -336,6 +380,7 @@ final class Host implements Findings {
   public void concluded(Conclusion given) {
     Conclusion conclusion = recording.withoutGapsOfParts(given);
     assertThat(facts.finished()).as("finished before %s", conclusion).isTrue();
+    assertThat(conclusion.gaps()).noneMatch(gap -> gap.reason().startsWith(Gap.OF_A_BUG));
     conclusions.put(conclusion.watch(), conclusion);
     onConclusion.accept(conclusion);
   }

@@ -39,17 +39,7 @@ record Staging(
         },
         random.nextInt(4) > 0,
         random.nextInt(4) == 0,
-        random.nextInt(3) == 0 ? Thresholds.USUAL : lowered(random));
-  }
-
-  private static Thresholds lowered(Random random) {
-    return new Thresholds(
-        1L << random.nextInt(6, 16),
-        random.nextInt(2, 5),
-        random.nextInt(-1, 10),
-        random.nextInt(1, 4),
-        10_000_000L << random.nextInt(8),
-        Shortcuts.USUAL);
+        Limits.draw(random, 0));
   }
 
   /** Each is as usual, off, or so low that a small run takes it. */

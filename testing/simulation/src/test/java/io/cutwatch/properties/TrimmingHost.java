@@ -102,7 +102,7 @@ final class TrimmingHost implements Findings {
 
   TrimmingHost(
       Random random, Scenario scenario, Recording recording, Consumer<Detection> detections) {
-    this(random, scenario, recording, detections, Thresholds.USUAL);
+    this(random, scenario, recording, detections, Limits.draw(random, recording));
   }
 
   TrimmingHost(

@@ -124,7 +124,7 @@ public final class ClockSweep {
     long turnEnd =
         effort.total() + Math.max(LEAST_TURN_EFFORT, TURN_EFFORT_PER_STRIDE * run.stride());
     while (true) {
-      for (int left = STEPS_AT_ONCE; left > 0; left--) {
+      for (int left = run.thresholds().cap(STEPS_AT_ONCE); left > 0; left--) {
         if (!table.hasOpen() || messages.size() > MAX_MESSAGES) {
           return true;
         }

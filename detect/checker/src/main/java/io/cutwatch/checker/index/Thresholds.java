@@ -9,6 +9,7 @@ package io.cutwatch.checker.index;
  * @param scoreToLogHolders a flag's keys get logs of their holders above this score of overlaps
  * @param proposalsToRemember fewer are cheaper to propose again than to remember
  * @param lingerNanos an arming that has ended keeps its state so long, since history is often late
+ * @param mostAtOnce see {@link #cap}
  */
 public record Thresholds(
     long turnEffort,
@@ -16,13 +17,25 @@ public record Thresholds(
     int scoreToLogHolders,
     int proposalsToRemember,
     long lingerNanos,
+    int mostAtOnce,
     Shortcuts shortcuts) {
   /** A turn is a few milliseconds, and three overlaps in a row reach the score. */
   public static final Thresholds USUAL =
-      new Thresholds(200_000, 16, 24, 16, 10_000_000_000L, Shortcuts.USUAL);
+      new Thresholds(200_000, 16, 24, 16, 10_000_000_000L, Integer.MAX_VALUE, Shortcuts.USUAL);
 
   public Thresholds with(Shortcuts others) {
     return new Thresholds(
-        turnEffort, partsToSkipAhead, scoreToLogHolders, proposalsToRemember, lingerNanos, others);
+        turnEffort,
+        partsToSkipAhead,
+        scoreToLogHolders,
+        proposalsToRemember,
+        lingerNanos,
+        mostAtOnce,
+        others);
+  }
+
+  /** Each limit on a batch, a width or a number of tries passes through here. It is at least 1. */
+  public int cap(int usual) {
+    return Math.min(usual, mostAtOnce);
   }
 }

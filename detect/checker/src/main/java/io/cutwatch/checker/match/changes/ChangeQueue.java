@@ -51,7 +51,7 @@ public final class ChangeQueue {
     next = 0;
 
     int drawn = 0;
-    for (; drawn < BATCH && events.hasReady(); drawn++) {
+    for (int most = run.thresholds().cap(BATCH); drawn < most && events.hasReady(); drawn++) {
       Change change = events.take();
       if (change != null) {
         batch.add(change);

@@ -41,6 +41,9 @@ public final class DoubtGaps {
   private static final int MAX_INTERVALS_NAMED = 4;
   private static final int MAX_PART_CHARACTERS = 200;
 
+  /** For an interval's number, so that a gap's words do not depend on where a turn ends. */
+  private static final long COUNTING_EFFORT = 100_000;
+
   /**
    * A gap, and the hashes by which a later detection finds it.
    *
@@ -278,7 +281,8 @@ public final class DoubtGaps {
     if (part.codePointCount(0, part.length()) > MAX_PART_CHARACTERS) {
       part = part.substring(0, part.offsetByCodePoints(0, MAX_PART_CHARACTERS)) + "...";
     }
-    long number = watch.origin().numberOf(head);
+    long number =
+        watch.shard().effort().apart(COUNTING_EFFORT, () -> watch.origin().numberOf(head));
     return number == Intervals.UNNUMBERED
         ? "the interval of " + part + " from event " + head.timeline().positionAt(head.start())
         : "interval " + number + " of " + part;

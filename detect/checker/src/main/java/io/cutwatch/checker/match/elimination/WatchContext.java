@@ -16,13 +16,10 @@ import io.cutwatch.checker.scratch.HashIndex;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
 import io.cutwatch.checker.scratch.Scratch;
-import io.cutwatch.history.Death;
 import io.cutwatch.model.Clocks;
 import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.Detection;
 import io.cutwatch.model.Gap;
-import io.cutwatch.model.HistoryIds;
-import io.cutwatch.model.WallOverlap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumSet;
@@ -307,25 +304,34 @@ public final class WatchContext {
     return true;
   }
 
-  /** The heads must stay as they are until it is reported. */
-  public Proof startProof(List<? extends Intervals> heads) {
-    return new Proof(shard, heads, outages);
-  }
-
-  public void report(Instance instance, Map<String, String> bindings, Proof proof) {
-    report(instance, bindings, proof, List.of());
+  /** For heads that have matched in this very turn. Null as for {@link Proof#begin}. */
+  public @Nullable Finding find(Instance instance, List<? extends Intervals> heads) {
+    return find(instance, heads, List.of());
   }
 
   /** {@code elsewhere}: gaps of processes outside the cut, in which an earlier match may hide. */
-  public void report(
-      Instance instance, Map<String, String> bindings, Proof proof, List<Gap> elsewhere) {
-    if (belongsToALaterArming(proof.heads())) {
+  public @Nullable Finding find(
+      Instance instance, List<? extends Intervals> heads, List<Gap> elsewhere) {
+    Proof proof = Proof.begin(shard, heads, outages);
+    return proof == null
+        ? null
+        : new Finding(
+            instance,
+            proof,
+            gapsBefore(instance, heads, elsewhere),
+            heads.get(0).isNumberedFromFloor(),
+            belongsToALaterArming(heads));
+  }
+
+  /** As {@link #report(Instance, Detection)}. */
+  public boolean report(Finding finding, Map<String, String> bindings) {
+    Instance instance = finding.instance();
+    if (finding.isOfALaterArming()) {
       markDetected(instance);
-      return;
+      return true;
     }
-    Map<String, Long> join = proof.join();
-    List<CutEntry> cut = proof.cut();
-    boolean fromFloor = proof.heads().get(0).isNumberedFromFloor();
+    Map<String, Long> join = finding.proof().join();
+    List<CutEntry> cut = finding.proof().cut();
     var found =
         new Detection(
             assignment.spec().name(),
@@ -336,26 +342,19 @@ public final class WatchContext {
             Proof.overlapOnWallClock(run, cut),
             limits.whileAlive() ? true : null,
             limits.whileAlive() ? true : null,
-            gapsBefore(instance, proof.heads(), elsewhere));
-    Detection amended = origin().amend(found, instance, fromFloor, doubtGaps.all().toList());
-    report(instance, amended.withOverlap(overlapOf(amended, proof.heads())));
+            finding.afterGaps());
+    Detection amended =
+        origin().amend(found, instance, finding.isNumberedFromFloor(), doubtGaps.all().toList());
+    return report(instance, amended.withOverlap(overlapOf(amended, finding.proof())));
   }
 
   /** By what the cut's own times do not show. */
-  private @Nullable Boolean overlapOf(Detection found, List<? extends Intervals> heads) {
+  private @Nullable Boolean overlapOf(Detection found, Proof proof) {
     Boolean shown = found.overlappedOnWallClock();
-    if (limits.findsOutages()) {
-      // FOR asks for an overlap, though an outage may have no start, despite a restart.
-      return shown == null || shown;
-    }
-    for (Intervals head : heads) {
-      Death death = head.startsAtDeath() ? head.death() : null;
-      if (death != null) {
-        String history = HistoryIds.format(head.timeline().history());
-        shown = WallOverlap.ifStartedBy(death.deadByMicros(), history, found.cut(), shown);
-      }
-    }
-    return shown;
+    // FOR asks for an overlap, though an outage may have no start, despite a restart.
+    return limits.findsOutages()
+        ? Boolean.valueOf(shown == null || shown)
+        : proof.overlapDespiteDeaths(found.cut(), shown);
   }
 
   /**
@@ -369,15 +368,21 @@ public final class WatchContext {
         .anyMatch(head -> assignment.arming().endedBefore(outages.startMicros(head), Clocks.EXACT));
   }
 
-  public void report(Instance instance, Detection found) {
+  /**
+   * Returns false if the detection fails its {@link ProofCheck}. The watch then has a gap, and the
+   * caller must keep the instance, to work it out again when there is more history.
+   */
+  public boolean report(Instance instance, Detection found) {
     shard.effort().spend(DETECTION_EFFORT);
-    boolean isNews = original == null ? !has(scouted, instance) : !isDetected(instance);
-    markDetected(instance);
     Detection stored = Notes.cutUntil(findings::fits, found);
     Flaw flaw = ProofCheck.flawOf(found, assignment.arming(), origin().condition(), run.clocks());
     if (flaw != null) {
       note(flaw);
-    } else if (stored == null) {
+      return false;
+    }
+    boolean isNews = original == null ? !has(scouted, instance) : !isDetected(instance);
+    markDetected(instance);
+    if (stored == null) {
       note(Flaw.OVERSIZED);
     } else if (isNews) {
       findings.detected(assignment.key(), stored);
@@ -389,6 +394,7 @@ public final class WatchContext {
       }
     }
     beginTurn();
+    return true;
   }
 
   private List<Gap> gapsBefore(

@@ -1,5 +1,7 @@
 package io.cutwatch.checker.match.fixed;
 
+import static java.util.Objects.requireNonNull;
+
 import io.cutwatch.checker.base.Base;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
@@ -7,6 +9,7 @@ import io.cutwatch.checker.index.Walk;
 import io.cutwatch.checker.index.Watermark;
 import io.cutwatch.checker.match.elimination.Elimination;
 import io.cutwatch.checker.match.elimination.Elimination.Outcome;
+import io.cutwatch.checker.match.elimination.Finding;
 import io.cutwatch.checker.match.elimination.Intervals;
 import io.cutwatch.checker.match.elimination.KeptInterval;
 import io.cutwatch.checker.match.elimination.Matcher;
@@ -15,7 +18,6 @@ import io.cutwatch.checker.match.pattern.Binding;
 import io.cutwatch.checker.match.pattern.Instance;
 import io.cutwatch.checker.match.pattern.Literal;
 import io.cutwatch.checker.match.pattern.Pattern;
-import io.cutwatch.checker.match.results.Proof;
 import io.cutwatch.checker.match.retention.TrimBounds;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
@@ -48,7 +50,7 @@ public final class FixedMatcher implements Matcher {
   private final Walk walk;
   private final List<Runnable> stopWaking = new ArrayList<>();
   private @Nullable Intervals starved;
-  private @Nullable Proof proof;
+  private @Nullable Finding unfinished;
   private boolean done;
   private boolean walking;
   private Outcome outcome = Outcome.INTERRUPTED;
@@ -109,10 +111,9 @@ public final class FixedMatcher implements Matcher {
     if (isSettled() || !watch.hasRoom() || awaitsLateHistory(nowNanos)) {
       return false;
     }
-    if (proof != null && !watch.shouldAwaitEnds(parts)) {
-      return prove(proof);
+    if (unfinished != null) {
+      return prove(unfinished);
     }
-    proof = null;
     checkedVersion = run.version();
     Timeline awaited = starved == null ? elimination.awaited() : starved.timeline();
     walking &= outcome == Outcome.INTERRUPTED;
@@ -128,7 +129,8 @@ public final class FixedMatcher implements Matcher {
       return false;
     }
     if (outcome == Outcome.MATCHED && !watch.shouldAwaitEnds(parts)) {
-      return prove(watch.startProof(parts));
+      // Its parts count their intervals as they go, so numbering takes no effort.
+      return prove(requireNonNull(watch.find(instance, parts)));
     }
     return outcome == Outcome.INTERRUPTED;
   }
@@ -161,19 +163,20 @@ public final class FixedMatcher implements Matcher {
   }
 
   /** Hundreds of clocks take long enough to hold up the other watches. */
-  private boolean prove(Proof begun) {
+  private boolean prove(Finding found) {
+    unfinished = null;
     done = watch.yieldsToRival(instance);
-    if (!done && begun.number() && begun.isPremature()) {
-      outcome = Outcome.POSTPONED;
-      proof = null;
+    if (done) {
       return false;
     }
-    proof = !done && begun.prepare() ? begun : null;
-    if (!done && proof == null) {
-      watch.report(instance, Map.of(), begun);
-      done = true;
+    if (found.proof().isPremature()) {
+      outcome = Outcome.POSTPONED;
+    } else if (found.proof().prepare()) {
+      unfinished = found;
+    } else {
+      done = watch.report(found, Map.of());
     }
-    return !done;
+    return unfinished != null;
   }
 
   /** Looks for a part with no interval, without going through them all. */
@@ -215,7 +218,7 @@ public final class FixedMatcher implements Matcher {
   @Override
   public boolean isSettled() {
     return done
-        || (proof == null
+        || (unfinished == null
             && checkedVersion == run.version()
             && outcome != Outcome.INTERRUPTED
             && outcome != Outcome.POSTPONED);
@@ -231,7 +234,7 @@ public final class FixedMatcher implements Matcher {
         skipAhead.lostTrack();
       }
       checkedVersion = -1;
-      proof = null;
+      unfinished = null;
       Timeline other = starved != null ? starved.timeline() : elimination.awaited();
       if (!elimination.isUnprovable(parts)) {
         bounds.keepHeads(parts, StreamedIntervals::hasHead, watch, other);
@@ -244,7 +247,7 @@ public final class FixedMatcher implements Matcher {
   @Override
   public void rebased() {
     done |= watch.wasDetected(instance);
-    proof = null;
+    unfinished = null;
   }
 
   @Override

@@ -42,6 +42,7 @@ final class KeepUp {
   private final List<StreamedIntervals> parts;
   private final Elimination elimination;
   private final Effort effort;
+  private final int partsPerTurn;
   private final Handoffs handoffs;
   private final ReadingClock clock;
   private final long restNanos;
@@ -57,6 +58,8 @@ final class KeepUp {
 
   KeepUp(Shard shard, List<StreamedIntervals> parts, Elimination elimination, long hash) {
     effort = shard.effort();
+    partsPerTurn =
+        Math.max(shard.run().thresholds().cap(LEAST_PARTS_PER_TURN), parts.size() / MOST_TURNS + 1);
     handoffs = shard.handoffs();
     clock = shard.run().readingClock();
     this.parts = parts;
@@ -84,7 +87,7 @@ final class KeepUp {
       due = true;
       nextPart = 0;
     }
-    int turnEnd = nextPart + Math.max(LEAST_PARTS_PER_TURN, parts.size() / MOST_TURNS + 1);
+    int turnEnd = nextPart + partsPerTurn;
     while (due && nextPart < parts.size() && !effort.exhausted()) {
       if (nextPart == turnEnd) {
         effort.allow(0);

@@ -7,6 +7,7 @@ import io.cutwatch.checker.index.Breaks;
 import io.cutwatch.checker.index.Effort;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.match.elimination.Elimination;
+import io.cutwatch.checker.match.elimination.Finding;
 import io.cutwatch.checker.match.elimination.Intervals;
 import io.cutwatch.checker.match.elimination.Share;
 import io.cutwatch.checker.match.elimination.SweepPosition;
@@ -19,7 +20,6 @@ import io.cutwatch.checker.match.pattern.LeastBinding;
 import io.cutwatch.checker.match.pattern.Literal;
 import io.cutwatch.checker.match.pattern.Pattern;
 import io.cutwatch.checker.match.quotas.MatchPast;
-import io.cutwatch.checker.match.results.Proof;
 import io.cutwatch.checker.match.retention.TrimBounds;
 import io.cutwatch.checker.match.variables.Decisions;
 import io.cutwatch.checker.match.variables.Join;
@@ -28,7 +28,6 @@ import io.cutwatch.checker.match.variables.PendingInstances;
 import io.cutwatch.checker.match.variables.RetryQueues;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
-import io.cutwatch.model.Gap;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -223,13 +222,10 @@ final class PairDecider implements Decisions {
     if (watch.shouldAwaitEnds(sweep.parts())) {
       return false;
     }
-    Proof proof = watch.startProof(sweep.parts());
-    if (!proof.number() || proof.isPremature()) {
-      return false;
-    }
-    List<Gap> before = MatchPast.ownLosses(watch, sweep.parts());
-    watch.report(instance, LeastBinding.of(pattern, instance, binding), proof, before);
-    return true;
+    Finding found = watch.find(instance, sweep.parts(), MatchPast.ownLosses(watch, sweep.parts()));
+    return found != null
+        && !found.proof().isPremature()
+        && watch.report(found, LeastBinding.of(pattern, instance, binding));
   }
 
   @Override

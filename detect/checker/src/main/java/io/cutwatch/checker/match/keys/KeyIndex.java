@@ -5,6 +5,7 @@ import static io.cutwatch.checker.scratch.Scratch.NULL;
 import io.cutwatch.checker.causality.Handoffs;
 import io.cutwatch.checker.index.Key;
 import io.cutwatch.checker.index.PackedPoint;
+import io.cutwatch.checker.index.Thresholds;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.match.changes.Change;
 import io.cutwatch.checker.match.elimination.Outages;
@@ -57,6 +58,7 @@ public final class KeyIndex {
   private final ToLongFunction<Timeline> indexedThrough;
   private final KeyCollector collector;
   private final Numbering numbering;
+  private final Thresholds thresholds;
   private List<Change> prefetched = List.of();
   private int nextPrefetched;
   private BiFunction<List<Literal>, Long, Map<String, Long>> values = (part, start) -> Map.of();
@@ -89,7 +91,8 @@ public final class KeyIndex {
     limits = watch.limits();
     Shard shard = watch.shard();
     origin = watch.origin();
-    numbering = new Numbering(shard.effort());
+    thresholds = shard.run().thresholds();
+    numbering = new Numbering(shard.effort(), thresholds);
     var spaces = new SemiSpaces(shard.scratch());
     groups = new Groups(shard.scratch(), spaces, watch.limits().setDeadlines());
     prefetch = new Prefetch(shard.scratch());
@@ -426,6 +429,10 @@ public final class KeyIndex {
   /** It has every change of the process up to this time. */
   long through(Timeline process) {
     return indexedThrough.applyAsLong(process);
+  }
+
+  Thresholds thresholds() {
+    return thresholds;
   }
 
   WallLimits limits() {

@@ -1,6 +1,7 @@
 package io.cutwatch.checker.match.keys;
 
 import io.cutwatch.checker.index.Effort;
+import io.cutwatch.checker.index.Thresholds;
 import io.cutwatch.checker.match.elimination.Intervals;
 import io.cutwatch.checker.match.pattern.Literal;
 import java.util.HashMap;
@@ -25,12 +26,14 @@ public final class Numbering {
   private record Count(List<Literal> part, long start, Mark mark, long reached, long between) {}
 
   private final Effort effort;
+  private final int leastCounted;
   private final Map<List<Literal>, Mark> marks = new HashMap<>();
 
   /** One is enough, since the instance that was last interrupted is the first to go on. */
   private @Nullable Count unfinished;
 
-  Numbering(Effort effort) {
+  Numbering(Effort effort, Thresholds thresholds) {
+    leastCounted = thresholds.cap(LEAST_COUNTED);
     this.effort = effort;
   }
 
@@ -72,7 +75,7 @@ public final class Numbering {
             && !(spare.startsAtDeath() && spare.isOpen())
             && spare.start() < Math.max(start, mark.time);
         spare.drop()) {
-      if (between - count.between >= LEAST_COUNTED && effort.exhausted()) {
+      if (between - count.between >= leastCounted && effort.exhausted()) {
         unfinished = new Count(part, start, mark, spare.start(), between);
         return Intervals.UNNUMBERED;
       }

@@ -112,7 +112,7 @@ public class TrackedIntervals implements SeekableIntervals {
       long tries = 0;
       do {
         from = held;
-        if (++tries > FREE_TRIES && mustPause()) {
+        if (++tries > index.thresholds().cap(FREE_TRIES) && mustPause()) {
           paused = true;
           found = false;
           return false;

@@ -27,20 +27,49 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The intervals that could meet the demands of one instance, as the index has them now. */
+/**
+ * The intervals that could meet the demands of one instance, as the index had them when this was
+ * made. A sweep chooses among those, however many turns it takes.
+ */
 final class CandidateSources {
   /** One demand's part on one process, or one lane of its holds. */
   record Source(int demand, Timeline process, Lanes.Lane lane, long through) {}
 
-  /** A process that could meet a demand, and the time up to which its changes have been taken. */
-  private record Party(Timeline process, long through) {}
+  /**
+   * A process that could meet a demand.
+   *
+   * @param through its changes had been taken up to this time
+   * @param seenWall those include all that it made before this wall time
+   */
+  private record Party(Timeline process, long through, long seenWall) {
+    static Party of(Timeline process, Join.Context context) {
+      long through = context.indexedThrough().applyAsLong(process);
+      return new Party(
+          process, through, through == process.known() ? process.lastAliveWall() : NO_WALL);
+    }
+
+    /** A trace's processes appear in no order, but the trace soon ends. */
+    boolean isKnownThrough(long wall) {
+      if (process.isScripted()) {
+        return false;
+      }
+      if (through < process.known()) {
+        return seenWall > wall || process.wallAt(through) > wall;
+      }
+      return process.lastAliveWall() > wall
+          || process.isSpent()
+          || (process.hasEnded() && process.readProgress().unreadBytes() == 0);
+    }
+  }
 
   private final List<Party> parties = new ArrayList<>();
   private final WatchContext watch;
   private final KeyIndex index;
+  private final ToLongFunction<Timeline> indexedThrough;
   private final List<Demand> demands;
   private final List<List<Source>> sources = new ArrayList<>();
 
@@ -50,6 +79,7 @@ final class CandidateSources {
   CandidateSources(Join.Context context, List<Demand> demands) {
     watch = context.watch();
     index = context.index();
+    indexedThrough = context.indexedThrough();
     this.demands = demands;
     BitSet seen = new BitSet();
     for (Demand demand : demands) {
@@ -58,13 +88,13 @@ final class CandidateSources {
       Map<Timeline, List<Lanes.Lane>> lanes =
           holds == null ? null : holds.of(demand.values().get(0).key());
       for (Timeline process : demand.processes()) {
-        long through = context.indexedThrough().applyAsLong(process);
-        parties.add(new Party(process, through));
+        Party party = Party.of(process, context);
+        parties.add(party);
         for (Lanes.Lane lane :
             lanes == null
                 ? List.of(partOf(demand, process))
                 : lanes.getOrDefault(process, List.of())) {
-          own.add(new Source(sources.size(), process, lane, through));
+          own.add(new Source(sources.size(), process, lane, party.through));
         }
         if (demand.holds() == null) {
           shared.set(process.number(), seen.get(process.number()));
@@ -171,19 +201,17 @@ final class CandidateSources {
 
   /**
    * The local parts that these intervals make, each with its head, and the holds. Of one process,
-   * the latest comes last.
+   * the latest comes last. They are to be judged, so they are as the index has them now.
    */
   List<SeekableIntervals> partsOf(List<Selection.Candidate> chosen) {
     Map<Timeline, Long> starts = new HashMap<>();
     chosen.stream()
         .filter(each -> each.span().lane == 0)
         .forEach(each -> starts.merge(each.span().timeline, each.span().start, Math::max));
-    Map<Timeline, Long> through = new HashMap<>();
-    all().forEach(source -> through.put(source.process, source.through));
     List<SeekableIntervals> parts = new ArrayList<>();
     for (List<Literal> part : Instance.partsOf(literalsOf(chosen))) {
       Timeline process = part.get(0).process();
-      var intervals = new TrackedIntervals(part, index, requireNonNull(through.get(process)));
+      var intervals = new TrackedIntervals(part, index, indexedThrough.applyAsLong(process));
       intervals.moveTo(requireNonNull(starts.get(process)));
       intervals.findHead();
       parts.add(intervals);
@@ -196,8 +224,10 @@ final class CandidateSources {
   }
 
   private SeekableIntervals holdOf(Selection.Candidate chosen) {
+    Source source = of(chosen.demand()).stream().filter(chosen::isOf).findAny().orElseThrow();
+    watch.shard().effort().spend(Join.LOOKUP_EFFORT);
     SeekableIntervals hold =
-        intervals(of(chosen.demand()).stream().filter(chosen::isOf).findAny().orElseThrow());
+        source.lane.intervals().apply(indexedThrough.applyAsLong(source.process));
     hold.moveTo(chosen.span().start);
     hold.findHead();
     return hold;
@@ -220,15 +250,14 @@ final class CandidateSources {
         || !watch.run().clocks().breachesIn(wall, wall).isEmpty()
         || (watch.run().all().stream()
                 .allMatch(t -> t.isOpened() || t.readProgress().unreadBytes() == 0)
-            && parties.stream()
-                .allMatch(party -> isKnownThrough(wall, party.process, party.through))
+            && parties.stream().allMatch(party -> party.isKnownThrough(wall))
             && (absent().findAny().isEmpty() || watch.outages().knowsEveryLifeBy(wall)));
   }
 
   /** A process that may yet show such a start, or null. */
   @Nullable Timeline laggard(long wall) {
     return parties.stream()
-        .filter(party -> !isKnownThrough(wall, party.process, party.through))
+        .filter(party -> !party.isKnownThrough(wall))
         .map(Party::process)
         .findFirst()
         .orElse(null);
@@ -239,7 +268,7 @@ final class CandidateSources {
     RunIndex run = context.watch().run();
     return !run.hasEveryList()
         && run.clocks().breachesIn(wall, wall).isEmpty()
-        && !isKnownThrough(wall, process, context.indexedThrough().applyAsLong(process));
+        && !Party.of(process, context).isKnownThrough(wall);
   }
 
   /** The names on the roster that could take part, and have neither a history nor a loss. */
@@ -256,10 +285,7 @@ final class CandidateSources {
     String whom =
         Stream.concat(
                 parties.stream()
-                    .filter(
-                        party ->
-                            !party.process.isScripted()
-                                && !isKnownThrough(wall, party.process, party.through))
+                    .filter(party -> !party.process.isScripted() && !party.isKnownThrough(wall))
                     .map(party -> party.process.process()),
                 absent())
             .findFirst()
@@ -270,19 +296,6 @@ final class CandidateSources {
                         + " to be seen after a match, or given up by `abandon --process`")
             .orElse("every process to get past a match");
     return whom + ", in case it has an earlier match";
-  }
-
-  /** A trace's processes appear in no order, but the trace soon ends. */
-  private static boolean isKnownThrough(long wall, Timeline process, long through) {
-    if (process.isScripted()) {
-      return false;
-    }
-    if (through < process.known()) {
-      return process.wallAt(through) > wall;
-    }
-    return process.lastAliveWall() > wall
-        || process.isSpent()
-        || (process.hasEnded() && process.readProgress().unreadBytes() == 0);
   }
 
   /** Whether the run has finished, and the index has all that is expected up to this time. */

@@ -138,7 +138,7 @@ final class LastStartSearch {
   private static final int FREE_PER_SOURCE = 2;
 
   /** And so many more, since branching costs far more than a small selection. */
-  private static final long FREE = 256;
+  private static final int FREE = 256;
 
   private final Goal goal;
   private final Scope scope;
@@ -192,7 +192,7 @@ final class LastStartSearch {
     shard = tools.watch.shard();
     candidateSources = goal.sources;
     candidates = new ArrayList<>(scope.forced());
-    free = FREE + candidates.size();
+    free = (long) shard.run().thresholds().cap(FREE) + candidates.size();
     firstDemand = tools.scarce;
   }
 

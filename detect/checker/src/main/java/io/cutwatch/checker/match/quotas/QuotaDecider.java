@@ -4,6 +4,7 @@ import static io.cutwatch.checker.scratch.Scratch.NULL;
 
 import io.cutwatch.checker.index.Effort;
 import io.cutwatch.checker.index.Timeline;
+import io.cutwatch.checker.match.elimination.Finding;
 import io.cutwatch.checker.match.elimination.Share;
 import io.cutwatch.checker.match.elimination.SweepPosition;
 import io.cutwatch.checker.match.elimination.WatchContext;
@@ -17,7 +18,6 @@ import io.cutwatch.checker.match.pattern.LeastBinding;
 import io.cutwatch.checker.match.pattern.Literal;
 import io.cutwatch.checker.match.pattern.NamedTerms;
 import io.cutwatch.checker.match.pattern.Pattern;
-import io.cutwatch.checker.match.results.Proof;
 import io.cutwatch.checker.match.results.UnreadTails;
 import io.cutwatch.checker.match.retention.CommonPast;
 import io.cutwatch.checker.match.retention.TrimBounds;
@@ -74,7 +74,11 @@ public final class QuotaDecider implements Decisions {
   private final LongHashSet interrupted = new LongHashSet();
 
   private @Nullable Sweep sweep;
-  private @Nullable Proof proof;
+
+  /** The run's version when that sweep was begun. */
+  private long sweptIn;
+
+  private @Nullable Finding finding;
   private String waitingFor = "";
 
   /**
@@ -185,7 +189,7 @@ public final class QuotaDecider implements Decisions {
     for (int i = 0; i < all.size() && !effort.exhausted(); i++) {
       int index = (tools.scarce + i) % all.size();
       Demand demand = all.get(index);
-      if (demand.values().size() > MAX_TERMS_AT_EACH_START) {
+      if (demand.values().size() > watch.run().thresholds().cap(MAX_TERMS_AT_EACH_START)) {
         continue;
       }
       long suppliers =
@@ -266,6 +270,7 @@ public final class QuotaDecider implements Decisions {
     } else {
       suspend(pendingInstance, rest, own.awaitsOthers());
       retries.park(pendingInstance);
+      retries.noteTryBegunIn(sweptIn);
       Timeline awaited = own.awaited();
       retries.wakeAt(pendingInstance, awaited == null ? null : tools.elimination.unseen());
       waitingFor =
@@ -278,7 +283,8 @@ public final class QuotaDecider implements Decisions {
 
   /** Null if there is nothing to do now. */
   private @Nullable Sweep begin(long pendingInstance, Instance instance, boolean resumed) {
-    proof = null;
+    finding = null;
+    sweptIn = watch.run().version();
     if (watch.isDetected(instance) || watch.yieldsToRival(instance) || yieldsToTwin(instance)) {
       pendingInstances.close(pendingInstance);
       return null;
@@ -332,39 +338,41 @@ public final class QuotaDecider implements Decisions {
   /** Reports the sweep's match, if it is time to. Returns false if the effort ran out first. */
   private boolean report(Sweep done, Instance instance, Binding binding) {
     LastStartSearch.Match match = done.best();
-    if (match == null || (proof == null && shouldAwaitHistory(match.parts()))) {
+    if (match == null) {
       return true;
     }
-    List<Literal> literals = done.candidateSources().literalsOf(match.chosen());
+    CandidateSources sources = done.candidateSources();
+    List<Literal> literals = sources.literalsOf(match.chosen());
     // While few processes shared names, each combination of them was an instance.
     if (!counts && watch.isDetected(new Instance(literals))) {
       watch.markDetected(instance);
       return true;
     }
-
     Instance reported = instance.withoutImplied(watch.run());
-    if (proof == null && leavesToLeastAlike(instance, reported)) {
-      return true;
+    if (finding == null) {
+      // The sweep may have judged the match many turns ago.
+      boolean fresh = sweptIn == watch.run().version();
+      List<SeekableIntervals> heads = fresh ? match.parts() : sources.partsOf(match.chosen());
+      if ((!fresh && tools.elimination.judge(heads, () -> false) != null)
+          || shouldAwaitHistory(heads)
+          || leavesToLeastAlike(instance, reported)) {
+        return true;
+      }
+      if (done.mayBePreceded()) {
+        watch.skippedCandidate();
+      }
+      finding = watch.find(new Instance(reported, literals), heads, sources.gapsBefore(heads));
     }
-    Proof begun = proof == null ? watch.startProof(match.parts()) : proof;
-    proof = begun;
-    if (begun.prepare()) {
+    if (finding == null || finding.proof().prepare()) {
       return false;
     }
     context.index().numbering().forgetIfFull();
-    if (done.mayBePreceded()) {
-      watch.skippedCandidate();
-    }
     List<Literal> implied =
         reported == instance
             ? List.of()
             : literals.stream().filter(each -> instance.implies(each, watch.run())).toList();
-    watch.report(
-        new Instance(reported, literals),
-        LeastBinding.of(pattern, reported, implied, binding),
-        begun,
-        done.candidateSources().gapsBefore(match.parts()));
-    if (reported != instance) {
+    if (watch.report(finding, LeastBinding.of(pattern, reported, implied, binding))
+        && reported != instance) {
       watch.markDetected(instance);
     }
     return true;

@@ -2,7 +2,7 @@ package io.cutwatch.checker.match.results;
 
 import io.cutwatch.model.Gap;
 
-/** Why a checker could not report a match. Each is a gap of its watch, for good. */
+/** Why a checker could not report a match, or not at once. Each is a gap of its watch, for good. */
 public enum Flaw {
   OVERSIZED("a match was too large to store"),
   MERGED_NAMESAKES("too many separate processes share names to report each combination"),

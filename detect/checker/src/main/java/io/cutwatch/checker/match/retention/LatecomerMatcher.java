@@ -197,8 +197,8 @@ public final class LatecomerMatcher {
       if (!interval.findHead() || interval.isPaused()) {
         return null;
       }
-      Proof alone = watch.startProof(List.of(interval));
-      return alone.number() ? alone.cut().get(0) : null;
+      Proof alone = Proof.begin(watch.shard(), List.of(interval), watch.outages());
+      return alone == null ? null : alone.cut().get(0);
     }
 
     private void report(

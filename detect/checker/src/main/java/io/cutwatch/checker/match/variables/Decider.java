@@ -2,11 +2,11 @@ package io.cutwatch.checker.match.variables;
 
 import static io.cutwatch.checker.scratch.Scratch.NULL;
 
-import io.cutwatch.checker.causality.Cones;
 import io.cutwatch.checker.index.Effort;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.match.elimination.Elimination;
 import io.cutwatch.checker.match.elimination.Elimination.Outcome;
+import io.cutwatch.checker.match.elimination.Finding;
 import io.cutwatch.checker.match.elimination.Intervals;
 import io.cutwatch.checker.match.elimination.Shard;
 import io.cutwatch.checker.match.elimination.Share;
@@ -50,9 +50,12 @@ final class Decider implements Decisions {
   private final Outset outset;
 
   /** A wide cut's proof that the end of a turn has left unfinished, and its pending instance. */
-  private @Nullable Proof unfinished;
+  private @Nullable Finding unfinished;
 
   private long beingProved = NULL;
+
+  /** The run's version when that proof was begun. */
+  private long provedIn;
 
   /** {@code shard} is that of the index, whose tracks link to pending instances. */
   Decider(
@@ -127,8 +130,8 @@ final class Decider implements Decisions {
       if (pendingInstances.isPending(pendingInstance)) {
         Binding binding = pendingInstances.binding(pendingInstance);
         Instance instance = new Instance(pattern, binding);
-        Proof begun = takeUnfinished(pendingInstance);
-        if (!share.owns(instance, binding)) {
+        Finding begun = takeUnfinished(pendingInstance);
+        if (!share.owns(instance, binding) || matchedInCut(instance)) {
           pendingInstances.close(pendingInstance);
         } else if (begun != null) {
           goOnProving(instance, binding, pendingInstance, begun);
@@ -140,8 +143,8 @@ final class Decider implements Decisions {
     return effort.exhausted();
   }
 
-  private @Nullable Proof takeUnfinished(long pendingInstance) {
-    Proof taken = pendingInstance == beingProved ? unfinished : null;
+  private @Nullable Finding takeUnfinished(long pendingInstance) {
+    Finding taken = pendingInstance == beingProved ? unfinished : null;
     if (taken != null) {
       forgetUnfinished();
     }
@@ -154,17 +157,18 @@ final class Decider implements Decisions {
     beingProved = NULL;
   }
 
-  private void goOnProving(Instance instance, Binding binding, long pendingInstance, Proof proof) {
+  private void goOnProving(
+      Instance instance, Binding binding, long pendingInstance, Finding found) {
     boolean needed = !watch.isDetected(instance) && !watch.needsNoProof(instance);
-    if (needed && proof.prepare()) {
-      unfinished = proof;
+    if (needed && found.proof().prepare()) {
+      unfinished = found;
       beingProved = pendingInstance;
       retries.makeReady(pendingInstance);
-      return;
-    }
-    pendingInstances.close(pendingInstance);
-    if (needed) {
-      watch.report(instance, LeastBinding.of(pattern, instance, binding), proof);
+    } else if (!needed || watch.report(found, LeastBinding.of(pattern, instance, binding))) {
+      pendingInstances.close(pendingInstance);
+    } else {
+      retries.park(pendingInstance);
+      retries.noteTryBegunIn(provedIn);
     }
   }
 
@@ -218,9 +222,8 @@ final class Decider implements Decisions {
 
   private void decide(
       Instance instance, Binding binding, long known, List<TrackedIntervals> parts) {
-
     takeUnfinished(known);
-    Proof begun = null;
+    Finding begun = null;
     parts.forEach(part -> part.paceBy(effort));
     Outcome outcome = watch.hasRoom() ? elimination.decide(parts) : Outcome.INTERRUPTED;
     boolean takenOver = outcome == Outcome.UNDECIDED && elimination.diedTooSoon() != null;
@@ -238,22 +241,25 @@ final class Decider implements Decisions {
       return;
     }
     if (outcome == Outcome.MATCHED && !watch.shouldAwaitEnds(parts)) {
-      Proof proof = watch.needsNoProof(instance) ? null : watch.startProof(parts);
-      if (proof != null && !proof.number()) {
-        outcome = Outcome.INTERRUPTED;
-      } else if (proof != null && mayTakeTurnsToProve(parts) && proof.prepare()) {
-        index.numbering().forgetIfFull();
-        outcome = Outcome.INTERRUPTED;
-        begun = proof;
-      } else if (proof == null || !proof.isPremature()) {
-        index.numbering().forgetIfFull();
+      if (watch.needsNoProof(instance)) {
         pendingInstances.close(known);
-        if (proof != null) {
-          watch.report(instance, LeastBinding.of(pattern, instance, binding), proof);
-        }
         return;
+      }
+      Finding found = watch.find(instance, parts);
+      if (found == null) {
+        outcome = Outcome.INTERRUPTED;
       } else {
-        leftToWatch = outset.leavesProofToWatch(proof.awaited());
+        index.numbering().forgetIfFull();
+        Proof proof = found.proof();
+        if (proof.isWide() && unfinished == null && proof.prepare()) {
+          outcome = Outcome.INTERRUPTED;
+          begun = found;
+        } else if (proof.isPremature()) {
+          leftToWatch = outset.leavesProofToWatch(proof.awaited());
+        } else if (watch.report(found, LeastBinding.of(pattern, instance, binding))) {
+          pendingInstances.close(known);
+          return;
+        }
       }
     }
     long pendingInstance = known;
@@ -265,6 +271,7 @@ final class Decider implements Decisions {
     pendingInstances.suspend(pendingInstance, parts);
     if (begun != null) {
       unfinished = begun;
+      provedIn = watch.run().version();
       beingProved = pendingInstance;
     }
     if (leftToWatch) {
@@ -278,10 +285,6 @@ final class Decider implements Decisions {
       retries.park(pendingInstance);
       retries.wakeAt(pendingInstance, outcome == Outcome.UNDECIDED ? elimination.unseen() : null);
     }
-  }
-
-  private boolean mayTakeTurnsToProve(List<TrackedIntervals> parts) {
-    return parts.size() > Cones.KEPT && unfinished == null;
   }
 
   /** A rise proposes the instance again, so it need not be kept. */

@@ -2,6 +2,7 @@ package io.cutwatch.checker.match.variables;
 
 import static io.cutwatch.checker.scratch.Scratch.NULL;
 
+import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.match.elimination.Reading;
 import io.cutwatch.checker.match.elimination.Shard;
 import io.cutwatch.checker.match.keys.Tracks;
@@ -46,17 +47,24 @@ public final class RetryQueues {
 
   private static final int SPARE = 5;
 
+  private final RunIndex run;
   private final Scratch scratch;
   private final Alarms alarms;
+  private final int quickTries;
+  private final int slowFailuresPerStep;
   private long queues;
   private Stacks stacks;
   private final long[] roundVersions = {0, -1, -1};
+  private long rungVersion = -1;
   private int slowFailuresLeft;
   private boolean lastWasSlow;
 
   public RetryQueues(Shard shard) {
+    run = shard.run();
     scratch = shard.scratch();
     alarms = new Alarms(shard);
+    quickTries = shard.run().thresholds().cap(QUICK_TRIES);
+    slowFailuresPerStep = shard.run().thresholds().cap(SLOW_FAILURES_PER_STEP);
     queues = scratch.allocate(Arena.INDEX, SPARE + 1);
     stacks = new Stacks(scratch, queues + SPARE);
   }
@@ -75,7 +83,7 @@ public final class RetryQueues {
     }
     long tries = scratch.get(pendingInstance + TRIES) + 1;
     scratch.set(pendingInstance + TRIES, tries);
-    int queue = tries <= QUICK_TRIES ? QUICK : SLOW;
+    int queue = tries <= quickTries ? QUICK : SLOW;
     long parkedIn = scratch.get(pendingInstance + PARKED_IN);
     if ((parkedIn & queue) == 0) {
       scratch.set(pendingInstance + PARKED_IN, parkedIn | queue);
@@ -83,10 +91,21 @@ public final class RetryQueues {
     }
   }
 
+  /**
+   * Call after {@link #park}, for a try that took several turns. It does not count as one against
+   * the history that came meanwhile.
+   */
+  public void noteTryBegunIn(long runVersion) {
+    if (runVersion != run.version()) {
+      roundVersions[QUICK] = -1;
+      roundVersions[SLOW] = -1;
+    }
+  }
+
   /** Call after {@link #park}, with the sighting that it waits for, if any. */
   public void wakeAt(long pendingInstance, @Nullable Reading awaited) {
     if (awaited != null
-        && scratch.get(pendingInstance + TRIES) > QUICK_TRIES
+        && scratch.get(pendingInstance + TRIES) > quickTries
         && scratch.get(pendingInstance + ALARM_WALL) != awaited.micros()) {
       scratch.set(pendingInstance + ALARM_WALL, awaited.micros());
       alarms.set(pendingInstance, awaited.process(), awaited.micros());
@@ -129,8 +148,12 @@ public final class RetryQueues {
 
   /** Starts a round of each queue that has finished its last, if there has been news since. */
   void startRounds(long version, boolean hurry) {
-    alarms.ring(this::wake);
-    slowFailuresLeft = hurry ? Integer.MAX_VALUE : SLOW_FAILURES_PER_STEP;
+    // One that waits for a change to be taken sets an alarm that is due already.
+    if (rungVersion != version) {
+      rungVersion = version;
+      alarms.ring(this::wake);
+    }
+    slowFailuresLeft = hurry ? Integer.MAX_VALUE : slowFailuresPerStep;
     for (int queue = QUICK; queue <= SLOW; queue++) {
       if (stacks.isEmpty(queues + queue + ROUND) && roundVersions[queue] != version) {
         roundVersions[queue] = version;

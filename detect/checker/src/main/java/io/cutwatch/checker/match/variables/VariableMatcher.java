@@ -248,7 +248,8 @@ public final class VariableMatcher implements Matcher {
   }
 
   private void collectSome() {
-    long most = LEAST_COLLECTED + 2 * (changes.passed() - changesAtCollection);
+    long most =
+        run.thresholds().cap(LEAST_COLLECTED) + 2 * (changes.passed() - changesAtCollection);
     changesAtCollection = changes.passed();
     collecting = index.collector().collectSome(most);
     collecting |= holds != null && holds.collectSome(most);

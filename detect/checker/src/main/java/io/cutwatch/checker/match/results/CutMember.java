@@ -1,0 +1,133 @@
+package io.cutwatch.checker.match.results;
+
+import io.cutwatch.checker.index.EventCursor;
+import io.cutwatch.checker.index.Timeline;
+import io.cutwatch.checker.match.elimination.Intervals;
+import io.cutwatch.checker.match.elimination.KnownLifetime;
+import io.cutwatch.checker.match.elimination.Outages;
+import io.cutwatch.checker.match.elimination.Shard;
+import io.cutwatch.checker.match.pattern.LeastBinding;
+import io.cutwatch.history.Death;
+import io.cutwatch.model.CutEntry;
+import io.cutwatch.model.HistoryIds;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A head of a match, as it was when it was judged. See {@link Intervals} for its times.
+ *
+ * @param unread the starts have heard of at most so many further events. See {@link UnreadTails}
+ * @param entry complete but for its clock
+ */
+record CutMember(
+    Timeline timeline,
+    long start,
+    long end,
+    boolean startsAtDeath,
+    @Nullable Death death,
+    long unread,
+    CutEntry entry) {
+
+  /** In the order of the cut. Null if the effort ran out before they were all numbered. */
+  static @Nullable List<CutMember> allOf(
+      Shard shard, List<? extends Intervals> heads, Outages outages) {
+    List<Intervals> sorted = new ArrayList<>(heads);
+    sorted.sort(
+        Comparator.comparing(Intervals::timeline, LeastBinding.BY_NAME)
+            .thenComparingLong(Intervals::start));
+    long[] numbers = new long[sorted.size()];
+    for (int i = 0; i < numbers.length; i++) {
+      numbers[i] = sorted.get(i).number();
+      if (numbers[i] == Intervals.UNNUMBERED) {
+        return null;
+      }
+    }
+    Map<String, Long> histories =
+        sorted.stream()
+            .map(Intervals::timeline)
+            .distinct()
+            .collect(Collectors.groupingBy(Timeline::process, Collectors.counting()));
+    var tails = new UnreadTails(shard, heads);
+    List<CutMember> members = new ArrayList<>();
+    for (Intervals head : sorted) {
+      Timeline timeline = head.timeline();
+      long unread = tails.mostHeardOf(head);
+      var entry =
+          new CutEntry(
+              Proof.label(timeline, histories.getOrDefault(timeline.process(), 0L) > 1),
+              HistoryIds.format(timeline.history()),
+              numbers[members.size()],
+              head.isNumberABound(),
+              head.startPosition(),
+              timeline.positionAt(head.end() - 1) + 1 + unread,
+              Map.of(),
+              false,
+              head.isOpen(),
+              !head.isEndless() && hadExited(head),
+              Gaps.wall(head.isEndless() ? head.startWall() : outages.startMicros(head)),
+              head.isEndless() ? null : Gaps.wall(endWall(head, heads, shard, outages)),
+              hasStartingEvent(head) ? timeline.noteAt(head.start()) : null,
+              timeline.unstamped(),
+              head.values(),
+              head.hold());
+      members.add(
+          new CutMember(
+              timeline,
+              head.start(),
+              head.end(),
+              head.startsAtDeath(),
+              head.death(),
+              unread,
+              entry));
+    }
+    return members;
+  }
+
+  private static boolean hasStartingEvent(Intervals head) {
+    if (!head.isEndless()) {
+      return head.start() > 0 && !head.startsAtDeath();
+    }
+    EventCursor event = EventCursor.after(head.timeline(), head.start() - 1);
+    return event.hasNext() && event.time() == head.start();
+  }
+
+  private static long endWall(
+      Intervals head, List<? extends Intervals> heads, Shard shard, Outages outages) {
+    if (outages.outlastsItsLife(head)) {
+      return outages.endMicros(head, heads);
+    }
+    Death death = head.death();
+    return death == null
+        ? Math.min(head.aliveWall(), outages.nameRaisedMicros(head))
+        : KnownLifetime.of(
+                head.timeline(),
+                head.end(),
+                death.lastSeenMicros(),
+                heads,
+                shard.handoffs().cones())
+            .aliveMicros(death);
+  }
+
+  private static boolean hadExited(Intervals head) {
+    return head.isOpen()
+        ? head.timeline().hasEnded() && head.isSearchedWhole()
+        : head.timeline().breaks().isRestart(head.end());
+  }
+
+  String label() {
+    return entry.process();
+  }
+
+  /** As far as its history had been read. */
+  long until() {
+    return entry.until() - unread;
+  }
+
+  boolean isTainted() {
+    return timeline.breaks().isTainted(start);
+  }
+}
