@@ -290,6 +290,7 @@ their file names.
 - [A failed `stat` in the spool was taken for a deletion](failed-stat-is-taken-for-deleted-spools.md)
 - [A confirmed page whose sync failed counts as a copy after a restart](failed-sync-counts-after-a-restart.md)
 - [A job that fails is tried again for ever](failing-job-is-tried-for-ever.md)
+- [A program under libfaketime ended `never-held` over a real overlap](faked-clock-never-held.md)
 - [A false alarm between hosts whose clocks had not been compared](false-alarm-before-clocks-are-compared.md)
 - [Lost history counted as proof of an outage](false-outage-after-host-reboot.md)
 - [Time on an abandoned host was reported as an outage](false-outage-before-a-restart.md)

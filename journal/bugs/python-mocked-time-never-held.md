@@ -10,6 +10,6 @@ Found by the tester of the clients, a model, on real programs.
 
 **Cost.** A reading goes through `ctypes`, which takes under a microsecond more.
 
-**Still open.** libfaketime replaces the C library's clock. If it does so for a program and not for its shipper, the verdict is as wrong as before. The shipper would have to compare records' times with its own clock.
+**Mended later.** libfaketime replaces the C library's clock, which [a shipper now notices](faked-clock-never-held.md).
 
-**Test.** `test_mocked_time.py`. For what is open, `FakedClockIT`.
+**Test.** `test_mocked_time.py`.

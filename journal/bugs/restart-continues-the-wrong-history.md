@@ -14,10 +14,13 @@ a doubt for the others.
 A clock that was set forward and back again leaves that field right, but the history's last time in the future, which
 counts the same.
 
-**Not covered.** A restart after the clock has caught up with that time, if an older namesake died before then. Its
-headers are those of a copy that really lived until that time.
+**Once the clock has caught up,** the headers would be those of a copy that really lived until that time. So while it has yet to, the shipper raises
+"found dead" in each ended spool past the latest time that the clock or any spool has shown. A restart then takes such a namesake for a double, with no
+change to the probes. If no shipper runs from before the step back until the clock has caught up, that is a clock set and set back unseen, which
+[the manual](../../docs/clocks.md#limits) lists. Even then, only a namesake that closed its probe is passed over.
 
 **Cost.** After such a step, each restart of a name that has several older histories begins with a doubt.
 
 **Tests.** `RestartTest.itHearsAReplacementThoughTheClockWasSetBackBeforeThat` and `itEndsANamesakeThoughTheClockWasSetForwardAndBack`.
-`soItDoesOnceTheClockHasCaughtUp` is expected to fail.
+`itEndsANamesakeThatDiedBeforeTheClockHadCaughtUp` and `SpoolsTest.aDeathWhileTheClockCatchesUpIsDatedAfterTheLastTimeOfANamesake` replace a test
+that was expected to fail.

@@ -206,12 +206,10 @@ class RestartTest {
     }
   }
 
-  /** The same, but by the restart the clock has passed the copy's last time. */
-  @Test
-  @ExpectedToFail(
-      value = "The headers are those of a copy that really outlived its namesake",
-      withExceptions = AssertionError.class)
-  void soItDoesOnceTheClockHasCaughtUp() throws Exception {
+  /** The same, but the clock has caught up by the restart. A shipper saw that it had yet to. */
+  @ParameterizedTest
+  @EnumSource
+  void itEndsANamesakeThatDiedBeforeTheClockHadCaughtUp(Application language) throws Exception {
     Process process = startPredecessor("");
     try (Shipment real = new Shipment(root, "a")) {
       Shipment.probe(root, "a", StampKind.DEFAULT).open().close();
@@ -221,9 +219,10 @@ class RestartTest {
       real.reader.seal();
       try (SpoolReader copy = copies.get(0).open()) {
         copy.sighted(WallClock.SYSTEM.getAsLong() + 1_000);
+        real.reader.mayHaveLivedUntil(copy.lastAliveMicros() + 2_000_000);
       }
 
-      children.add(Application.JAVA.start(root));
+      children.add(language.start(root));
 
       assertThat(real.shipAll().trueFlags).isEmpty();
     }

@@ -99,9 +99,21 @@ final class RunClocks {
         settingsByClock.getOrDefault(account.clock(), ClockSettings.UNKNOWN).lastWallMicros();
     takeFindings(report, awaited);
     widestMarginMicros = Math.max(widestMargin(), account.marginMicros());
+    if (account.strayClock() != null) {
+      distrust(account.keys(), account.strayClock());
+    }
     spreadBreachesOver(
         Math.max(account.uncoveredSinceMicros(), lastReportMicros),
         account.settings().lastWallMicros());
+  }
+
+  /** Nothing bounds a faked clock, so its host has a jump of any size, all through the run. */
+  private void distrust(List<Long> host, String cause) {
+    end(new Breach(-Clocks.FOREVER, Long.MAX_VALUE, cause));
+    if (jumps.stream()
+        .noneMatch(it -> it.sizeMicros() >= Clocks.FOREVER && it.hosts().containsAll(host))) {
+      add(new ClockJump(new Breach(-Clocks.FOREVER, Clocks.FOREVER, cause), Clocks.FOREVER, host));
+    }
   }
 
   /**

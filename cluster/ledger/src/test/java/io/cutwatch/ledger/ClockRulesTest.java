@@ -234,7 +234,8 @@ class ClockRulesTest {
   }
 
   private void returns(long awaySecond, long second) {
-    var account = new ClockAccount(2, List.of(2L), seenAt(second), 0, false, awaySecond * SECOND);
+    var account =
+        new ClockAccount(2, List.of(2L), seenAt(second), 0, false, awaySecond * SECOND, null);
     commit(new Command.ReportClock("r", "b", List.of(1L), null, 0, null, account));
   }
 
@@ -268,7 +269,7 @@ class ClockRulesTest {
   @Test
   void theBreachOfAClockThatWasSetEndsBesideItsEarlierBoot() {
     commit(new Command.RegisterHost("a", 1, List.of()));
-    var earlier = new ClockAccount(1, List.of(8L), seenAt(1), 0, true, null);
+    var earlier = new ClockAccount(1, List.of(8L), seenAt(1), 0, true, null, null);
     commit(new Command.ReportClock("r", "a", List.of(1L), null, 0, null, earlier));
 
     wasSet(103, true);
@@ -384,7 +385,7 @@ class ClockRulesTest {
   @MethodSource
   void theBreachOfAShipperThatHasGoneEndsOnceAnotherIsCalm(Command goes) {
     commit(new Command.RegisterHost("a", 1, List.of()));
-    var lasting = new ClockAccount(1, List.of(7L), ClockSettings.UNKNOWN, 30, false, null);
+    var lasting = new ClockAccount(1, List.of(7L), ClockSettings.UNKNOWN, 30, false, null, null);
     commit(
         new Command.ReportClock(
             "r", "a", List.of(), new Breach(1, LASTS, "off"), 1, null, lasting));
@@ -450,7 +451,7 @@ class ClockRulesTest {
   @Test
   void theBreachOfAHostEndsIfItIsAbandonedOnceTheOthersAreCalm() {
     commit(new Command.RegisterHost("a", 1, List.of()));
-    var lasting = new ClockAccount(1, List.of(7L), ClockSettings.UNKNOWN, 30, false, null);
+    var lasting = new ClockAccount(1, List.of(7L), ClockSettings.UNKNOWN, 30, false, null, null);
     commit(
         new Command.ReportClock(
             "r", "a", List.of(), new Breach(1, LASTS, "off"), 1, null, lasting));
@@ -526,7 +527,8 @@ class ClockRulesTest {
   }
 
   private void compared(String host, long spool, long second, boolean calm, Long... references) {
-    var account = new ClockAccount(spool, List.of(spool), seenAt(second), 0, calm, Clocks.FOREVER);
+    var account =
+        new ClockAccount(spool, List.of(spool), seenAt(second), 0, calm, Clocks.FOREVER, null);
     commit(new Command.ReportClock("r", host, List.of(references), null, 0, null, account));
   }
 
@@ -538,7 +540,7 @@ class ClockRulesTest {
 
   /** Host a's clock has agreed with no other since. */
   private void wasSet(long second, boolean calm) {
-    var account = new ClockAccount(1, List.of(1L), seenAt(second), 30, calm, null);
+    var account = new ClockAccount(1, List.of(1L), seenAt(second), 30, calm, null, null);
     commit(new Command.ReportClock("r", "a", List.of(1L), setUntil(LASTS), 1, null, account));
   }
 
@@ -547,7 +549,8 @@ class ClockRulesTest {
   }
 
   private void rebootUncompared(long calmSecond) {
-    var account = new ClockAccount(1, List.of(8L), seenAt(calmSecond), 0, true, Clocks.FOREVER);
+    var account =
+        new ClockAccount(1, List.of(8L), seenAt(calmSecond), 0, true, Clocks.FOREVER, null);
     commit(new Command.ReportClock("r", "a", List.of(2L), null, 0, null, account));
   }
 
@@ -571,7 +574,7 @@ class ClockRulesTest {
 
   private void calmAt(long wallMicros) {
     var settings = new ClockSettings(List.of(Sighting.of(wallMicros, 0)));
-    var calm = new ClockAccount(0, List.of(8L), settings, 0, true, null);
+    var calm = new ClockAccount(0, List.of(8L), settings, 0, true, null, null);
     commit(new Command.ReportClock("r", "b", List.of(), null, 0, null, calm));
   }
 
@@ -581,7 +584,7 @@ class ClockRulesTest {
 
   private static ClockAccount account(long clock, Sighting... sightings) {
     return new ClockAccount(
-        0, List.of(clock), new ClockSettings(List.of(sightings)), 0, false, null);
+        0, List.of(clock), new ClockSettings(List.of(sightings)), 0, false, null, null);
   }
 
   private void finishWith(List<List<Long>> references) {

@@ -3,8 +3,8 @@ package io.cutwatch.shipper;
 import io.cutwatch.history.Provenance;
 import io.cutwatch.model.ClockSettings;
 import io.cutwatch.model.ClockSettings.Sighting;
-import io.cutwatch.model.Clocks;
 import io.cutwatch.model.RunFacts;
+import io.cutwatch.probe.spool.SpoolReader;
 import io.cutwatch.wire.Address;
 import io.cutwatch.wire.Clock;
 import io.cutwatch.wire.ClockDifference;
@@ -66,6 +66,8 @@ final class ClockWatch {
 
   private List<HostId> hosts = List.of();
   private String cluster = "";
+  private int timesSet;
+  private long probesFollowAtMillis = Long.MIN_VALUE;
   private long lookAtMillis;
   private long widenAtMillis;
   private int dialled = TIMEKEEPERS;
@@ -96,13 +98,52 @@ final class ClockWatch {
     }
   }
 
+  /** Begins to hold the times of a history of this boot to the host's clock. */
+  ProgramClock watchProgram(String run, Spools.History spool) {
+    Spools.Creation creation = spool.creation();
+    boolean unshipped = latest != null && spool.released() == 0;
+    if (unshipped) {
+      isOffBy(run, spool, spool.openedOffByMicros());
+    }
+    var program =
+        new ProgramClock(
+            creation != null && unshipped && sightingsSince(creation).isEmpty(), setting());
+    check(run, spool, program);
+    return program;
+  }
+
+  /** Call it now and then, once the history has grown. */
+  void check(String run, Spools.History spool, ProgramClock program) {
+    long beforeMicros = clock.wallMicros();
+    SpoolReader.Timing timing = spool.timing();
+    if (timing != null) {
+      long micros = program.offBy(beforeMicros, timing, clock.wallMicros(), setting());
+      if (micros != 0) {
+        int before = timesSet;
+        lookForJump();
+        isOffBy(run, spool, timesSet == before ? micros : 0);
+      }
+    }
+  }
+
+  /** As {@link ProgramClock} counts the settings of the clock. */
+  private int setting() {
+    return clock.millis() < probesFollowAtMillis ? ProgramClock.CHANGING : timesSet;
+  }
+
+  private void isOffBy(String run, Spools.History spool, long micros) {
+    RunClock watched = runs.get(run);
+    if (micros != 0 && watched != null) {
+      watched.programIsOff(spool.process(), micros);
+    }
+  }
+
   /** Reports the loss again with the time of this boot, once that time has been checked. */
-  void killedByReboot(
-      ClusterView.@Nullable Run run, RunFacts.Loss loss, Spools.@Nullable Creation creation) {
+  void killedByReboot(ClusterView.@Nullable Run run, RunFacts.Loss loss, long openedMicros) {
     RunClock watched = watch(run);
     if (watched != null) {
       // The earlier boot can no longer say for how long its clock went uncompared.
-      watched.recordsBegin(creation == null ? Clocks.FOREVER : creation.wallMicros());
+      watched.recordsBegin(openedMicros);
       watched.date(loss);
     }
   }
@@ -262,6 +303,8 @@ final class ClockWatch {
     latest = wasSet ? now : new Provenance(now.machine(), now.spool(), latest.bootMicros());
     if (wasSet) {
       jumps = jumps.with(List.of(before, lastLook)).recent();
+      timesSet++;
+      probesFollowAtMillis = clock.millis() + ProgramClock.ERROR_MICROS / 1_000;
       released.clear();
       runs.values().forEach(run -> run.clockWasSet(before));
       timekeepers.links().forEach(TimekeeperLink::clockWasSet);

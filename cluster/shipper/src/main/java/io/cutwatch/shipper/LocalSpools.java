@@ -333,6 +333,31 @@ final class LocalSpools implements Spools {
     }
 
     @Override
+    public long openedMicros() {
+      return 1_000 * reader.openedMillis();
+    }
+
+    @Override
+    public long openedOffByMicros() {
+      return FileTimes.provenOffset(reader, root.path);
+    }
+
+    @Override
+    public long lastAliveMicros() {
+      return reader.lastAliveMicros();
+    }
+
+    @Override
+    public void mayHaveLivedUntil(long wallMicros) {
+      reader.mayHaveLivedUntil(wallMicros);
+    }
+
+    @Override
+    public SpoolReader.Timing timing() {
+      return reader.timing();
+    }
+
+    @Override
     public long length() {
       return reader.length();
     }

@@ -69,6 +69,7 @@ final class RunClock {
   /** The clock's time of boot when it was last compared. */
   private long bootMicros;
 
+  private @Nullable String strayClock;
   private Clocks.@Nullable Breach breach;
 
   /** The most by which another host's clock may have differed during the breach. */
@@ -131,6 +132,21 @@ final class RunClock {
   void recordsBegin(long wallMicros) {
     if (referencesReported == 0) {
       uncoveredSinceMicros = Math.min(uncoveredSinceMicros, wallMicros);
+    }
+  }
+
+  /** The run's times on this host can no longer be compared, even with each other. */
+  void programIsOff(String process, long aheadMicros) {
+    if (strayClock == null) {
+      strayClock =
+          "process \"%s\" on host \"%s\" saw a clock that was at least %s %s its host's, as under libfaketime"
+              .formatted(
+                  process,
+                  watch.host,
+                  ClockSettings.inMillis(aheadMicros),
+                  aheadMicros > 0 ? "ahead of" : "behind");
+      LOG.warn("In run {}, {}", name, strayClock);
+      hasNews = true;
     }
   }
 
@@ -254,7 +270,13 @@ final class RunClock {
     var keys = List.of(watch.provenance().host(), Provenance.ANY_NAMED_HOST);
     var account =
         new ClockAccount(
-            reportedSpool, keys, settings, reportedMarginMicros, calm, uncoveredSinceMicros);
+            reportedSpool,
+            keys,
+            settings,
+            reportedMarginMicros,
+            calm,
+            uncoveredSinceMicros,
+            strayClock);
     uncoveredSinceMicros = Clocks.FOREVER;
     settings = settings.recent();
     watch.requests.accept(

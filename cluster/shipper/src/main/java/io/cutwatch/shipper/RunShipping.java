@@ -36,6 +36,7 @@ final class RunShipping {
   private final Spools.Run spools;
   private final Dispatcher dispatcher;
   private final Archiver archiver;
+  private final SpoolClocks clocks;
   private final Map<Long, Shipment> shipments = new LinkedHashMap<>();
   private final Set<Long> reportedLost = new HashSet<>();
   private @Nullable List<Long> opened;
@@ -64,6 +65,7 @@ final class RunShipping {
     this.spools = directory.spools;
     this.dispatcher = dispatcher;
     this.archiver = new Archiver(this, endedKept);
+    this.clocks = new SpoolClocks(name, dispatcher.clockWatch);
   }
 
   Collection<Shipment> shipments() {
@@ -154,13 +156,14 @@ final class RunShipping {
     shipments.put(id, shipment);
     if (!shipment.isOfEarlierBoot()) {
       dispatcher.clockWatch.spoolOpened(dispatcher.views.run(name), spool.creation());
+      clocks.opened(shipment);
     }
     if (shipment.isShippable() && dispatcher.streams.add(shipment, spools)) {
       dispatcher.routeSoon();
     }
     if (shipment.isLost()) {
       dispatcher.clockWatch.killedByReboot(
-          dispatcher.views.run(name), reportLoss(shipment, REBOOT), spool.creation());
+          dispatcher.views.run(name), reportLoss(shipment, REBOOT), spool.openedMicros());
     }
     return shipment;
   }
@@ -239,6 +242,7 @@ final class RunShipping {
   /** Does the next step of letting ended processes go, until the host gives its complete list. */
   private void archive(boolean review) throws IOException {
     if (review) {
+      clocks.review(shipments.values());
       archiver.review();
     }
     archiver.step();
@@ -257,6 +261,7 @@ final class RunShipping {
   /** Does the next step of what a finish calls for. */
   private void finish(boolean review) throws IOException {
     if (review) {
+      clocks.review(shipments.values());
       giveUpCutShort();
     }
     if (listed) {
@@ -364,6 +369,7 @@ final class RunShipping {
         forget(shipment);
       }
     }
+    clocks.review(shipments.values());
   }
 
   /**

@@ -26,6 +26,9 @@ final class Shipment {
   /** The length that the ledger has been asked to list as delivered, or -1. */
   long listedLength = -1;
 
+  /** Null if it is of an earlier boot. */
+  @Nullable ProgramClock programClock;
+
   private State state;
   private boolean lost;
   private boolean foundEnded;

@@ -188,8 +188,29 @@ public interface Spools {
   interface History {
     String process();
 
-    /** Null if it is not known. */
+    /** Null if it is not known, or was in an earlier boot. */
     default @Nullable Creation creation() {
+      return null;
+    }
+
+    /** When it was created, by the wall clock of whichever boot that was in. */
+    default long openedMicros() {
+      return Long.MAX_VALUE;
+    }
+
+    /** By how much its files show that its program's clock was ahead, or behind, or else 0. */
+    default long openedOffByMicros() {
+      return 0;
+    }
+
+    default long lastAliveMicros() {
+      return 0;
+    }
+
+    default void mayHaveLivedUntil(long wallMicros) {}
+
+    /** Null if its times are from no clock. */
+    default SpoolReader.@Nullable Timing timing() {
       return null;
     }
 

@@ -6,10 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.probe.Probe;
 import io.cutwatch.probe.spool.Spool;
+import io.cutwatch.probe.spool.SpoolEntry;
+import io.cutwatch.probe.spool.SpoolReader;
 import io.cutwatch.wire.ClusterView.RunState;
 import io.cutwatch.wire.HostRequest;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -24,6 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** What a shipper does with spools that have ended, cannot be read, or are replayed. */
 class SpoolsTest {
+  private static final int FOUND_DEAD_AT = 120;
   private static final Duration PATIENCE = Duration.ofSeconds(60);
 
   @TempDir Path directory;
@@ -56,6 +61,29 @@ class SpoolsTest {
       assertThat(listed).hasSize(300).isEqualTo(cluster.lengths(0));
       before.forEach((history, length) -> assertThat(listed.get(history)).isGreaterThan(length));
     }
+  }
+
+  @Test
+  void aDeathWhileTheClockCatchesUpIsDatedAfterTheLastTimeOfANamesake() throws Exception {
+    Probe real = open("a");
+    Path realFile = new Spool(directory.resolve("spool")).run(RUN).histories().get(0).file();
+    open("a").close();
+    long aheadMicros = 1_000 * (System.currentTimeMillis() + 3_600_000);
+    for (SpoolEntry entry : new Spool(directory.resolve("spool")).run(RUN).histories()) {
+      try (SpoolReader spool = entry.open()) {
+        spool.sighted(entry.file().equals(realFile) ? 0 : aheadMicros);
+      }
+    }
+    try (TestCluster cluster = new TestCluster(directory, 1, null);
+        Shipper shipper = ship(cluster)) {
+      cluster.setRun(RunState.RUNNING);
+      await("both histories", () -> cluster.lengths(0).size() == 2);
+      real.close();
+      assertThat(shipper.drain(PATIENCE)).isTrue();
+    }
+
+    var header = ByteBuffer.wrap(Files.readAllBytes(realFile)).order(ByteOrder.LITTLE_ENDIAN);
+    assertThat(header.getLong(FOUND_DEAD_AT)).isGreaterThan(aheadMicros);
   }
 
   @Test

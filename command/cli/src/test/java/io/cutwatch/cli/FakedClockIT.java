@@ -2,6 +2,7 @@ package io.cutwatch.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.cutwatch.launch.Launcher;
 import java.io.File;
 import java.nio.file.Files;
@@ -11,9 +12,10 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Two processes lead at once, and one of them is shown a clock that is an hour ahead. */
+/** Two processes lead at once, and one of them is shown another clock. */
 @Timeout(300)
 class FakedClockIT {
   private static final String PROGRAM =
@@ -25,9 +27,9 @@ class FakedClockIT {
           with cutwatch.open_probe("b") as probe:
               probe.flag("leader").mark()
           sys.exit()
-      if how == "preloaded":
+      if how[0] in "+-":
           library = subprocess.check_output(["faketime", "-m", "-f", "+0", "printenv", "LD_PRELOAD"], text=True)
-          faked = dict(os.environ, LD_PRELOAD=library.strip(), FAKETIME="+1h")
+          faked = dict(os.environ, LD_PRELOAD=library.strip(), FAKETIME=how)
           os.execve(sys.executable, [sys.executable, __file__, "faked"], faked)
       if how == "patched":
           mock.patch("time.time_ns", return_value=time.time_ns() + 3600 * 10**9).start()
@@ -40,16 +42,20 @@ class FakedClockIT {
 
   @Test
   void aPatchOfPythonsTimeHidesNoOverlap() throws Exception {
-    assertThat(verdict("patched")).isEqualTo("detected");
+    assertThat(watch("patched").get("verdict").asText()).isEqualTo("detected");
   }
 
-  @Test
-  @ExpectedToFail("A shipper does not compare the times of records with its own clock")
-  void norDoesLibfaketime() throws Exception {
-    assertThat(verdict("preloaded")).isEqualTo("detected");
+  @ParameterizedTest
+  @ValueSource(strings = {"+1h", "-1h", "-0.5"})
+  void aClockThatLibfaketimeShowsToOneProgramIsAGap(String offset) throws Exception {
+    JsonNode watch = watch(offset);
+
+    assertThat(watch.get("verdict").asText()).isEqualTo("incomplete");
+    assertThat(watch.get("gaps").findValuesAsText("reason"))
+        .anyMatch(reason -> reason.contains("process \"a\"") && reason.contains("libfaketime"));
   }
 
-  private String verdict(String how) throws Exception {
+  private JsonNode watch(String how) throws Exception {
     Path program = Files.writeString(directory.resolve("leaders.py"), PROGRAM);
     Path watches =
         Files.writeString(directory.resolve("watches.yaml"), "w: leader@a AND leader@b WITHIN 0ms");
@@ -59,6 +65,6 @@ class FakedClockIT {
     Path probe = Path.of("../../clients/python").toAbsolutePath();
     command.environment().put("PYTHONPATH", probe.toString());
     Outcome outcome = Running.toEnd(command.redirectInput(new File("/dev/null")), directory);
-    return outcome.json().at("/watches/0/verdict").asText();
+    return outcome.json().at("/watches/0");
   }
 }

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param uncoveredSinceMicros the host may have records from then on that no comparison covered,
  *     unless an earlier report shows otherwise. {@link Clocks#FOREVER} if it has none, and null in
  *     a log of version 8
+ * @param strayClock in plain words, which program there has been shown another clock, if one has
  */
 public record ClockAccount(
     long spool,
@@ -21,7 +22,8 @@ public record ClockAccount(
     ClockSettings settings,
     long marginMicros,
     boolean calm,
-    @Nullable Long uncoveredSinceMicros) {
+    @Nullable Long uncoveredSinceMicros,
+    @Nullable String strayClock) {
   /** Another boot or spool root has another. */
   public long clock() {
     return keys.get(0);

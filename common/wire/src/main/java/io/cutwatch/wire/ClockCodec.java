@@ -65,6 +65,10 @@ final class ClockCodec {
                 .flag(s.justSet()));
     out.signed(account.marginMicros()).flag(account.calm());
     out.signed(Objects.requireNonNull(account.uncoveredSinceMicros()));
+    out.flag(account.strayClock() != null);
+    if (account.strayClock() != null) {
+      out.text(account.strayClock());
+    }
   }
 
   private static ClockAccount account(Decoder in) {
@@ -75,7 +79,8 @@ final class ClockCodec {
             in.list(() -> new Sighting(in.signed(), in.signed(), in.signed(), in.flag()))),
         in.signed(),
         in.flag(),
-        in.signed());
+        in.signed(),
+        in.flag() ? in.text() : null);
   }
 
   private static void write(Clocks.Breach breach, Encoder out) {

@@ -19,7 +19,13 @@ import org.junit.jupiter.api.Test;
 class MessageCodecTest {
   private static final ClockAccount ACCOUNT =
       new ClockAccount(
-          -3, List.of(-7L), new ClockSettings(List.of(new Sighting(1, 2, -4, true))), 9, true, -5L);
+          -3,
+          List.of(-7L),
+          new ClockSettings(List.of(new Sighting(1, 2, -4, true))),
+          9,
+          true,
+          -5L,
+          "faked");
   private static final HostId HOST = new HostId("host", 1L << 62);
   private static final long NOW = 1_800_000_000_000_000L;
   private static final Page PAGE =

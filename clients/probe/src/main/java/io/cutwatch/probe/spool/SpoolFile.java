@@ -330,6 +330,15 @@ class SpoolFile {
     return acquire(Tail.TIMING_AT) > length && !state().dropping();
   }
 
+  SpoolReader.Timing timing() {
+    long commit = commitWord();
+    long wall = wall(commit);
+    boolean dropping = state().dropping();
+    VarHandle.acquireFence(); // A later commit may have changed those, but then it shows below.
+    long readAt = acquire(Tail.TIMING_AT);
+    return new SpoolReader.Timing(commit >>> 1, readAt, wall, dropping || readAt > commit >>> 1);
+  }
+
   /** Bytes below this have left the slots; those not yet released are in overflow files. */
   long spilled() {
     return acquire(SPILLED_AT);

@@ -12,6 +12,7 @@ import java.io.RandomAccessFile;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
+import java.nio.file.attribute.BasicFileAttributes;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -205,6 +206,41 @@ public final class SpoolReader implements AutoCloseable {
    */
   public boolean hasTimedBeyond(long length) {
     return file.hasTimedBeyond(length);
+  }
+
+  /**
+   * The time of a history's last timed record.
+   *
+   * @param readAt rises whenever the wall clock is read for a record
+   * @param isPending the record of the last such reading is not among the bytes
+   */
+  public record Timing(long length, long readAt, long wallMicros, boolean isPending) {}
+
+  public Timing timing() {
+    return file.timing();
+  }
+
+  /**
+   * By how much the time of creation lies outside those that the kernel gave its files: before the
+   * lock's, which is made first, or after the main file's. It is 0 between the two.
+   */
+  public long openedBeyondItsFilesMillis() throws IOException {
+    long main =
+        Files.readAttributes(entry.file(), BasicFileAttributes.class).creationTime().toMillis();
+    long lock = Math.min(main, Files.getLastModifiedTime(entry.lockFile()).toMillis());
+    return openedMillis() - Math.max(lock, Math.min(main, openedMillis()));
+  }
+
+  /** The latest time of its records and sightings. */
+  public long lastAliveMicros() {
+    return file.lastAliveMicros();
+  }
+
+  /** Tells a restart that the process, which has ended, may have outlived any earlier time. */
+  public void mayHaveLivedUntil(long wallMicros) {
+    if (wallMicros > file.deadByMicros()) {
+      file.setFoundDeadMicros(wallMicros);
+    }
   }
 
   /** Notes that the process was alive at this wall time, for whoever seals the history. */
