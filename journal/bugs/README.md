@@ -478,6 +478,7 @@ their file names.
 - [With only idle hosts left, an outage is late by the run's age](outage-late-by-the-runs-age.md)
 - [A primary's forked child was an outage](outage-recipe-forked-worker-false-alarm.md)
 - [Outputs passed a part of a run for the whole](outputs-hide-how-a-run-ended.md)
+- [The page, `explain` and `status` said things that were not so](outputs-say-what-is-not-so.md)
 - ["Overlapped on the wall clock" ignored the tolerance](overlap-claim-ignores-the-tolerance.md)
 - [The page disagreed with `report` and `explain`](page-disagrees-with-the-report.md)
 - [The page said "Keeping up" while a shipper could not read a spool](page-green-while-shipper-fails.md)
@@ -588,6 +589,7 @@ their file names.
 - [A snapshot could rest on files that were never synced](snapshot-of-downloaded-table-not-synced.md)
 - [A snapshot's failed sync succeeded at the second try](snapshot-sync-retried.md)
 - [A snapshot waited for bytes that had been given up](snapshot-waits-for-lost-bytes.md)
+- [A sole voter resigned after a pause, and an emoji in its directory stopped it for good](sole-voter-resigns-after-a-pause.md)
 - [Some legal watches take quadratic or exponential work](some-watches-take-endless-work.md)
 - [A stack overflow inside a Java call corrupted the history](stack-overflow-corrupts-history.md)
 - [A stack overflow was logged as a full spool](stack-overflow-logs-full-spool.md)

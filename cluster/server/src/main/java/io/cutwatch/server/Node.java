@@ -47,6 +47,7 @@ import io.cutwatch.server.http.ViewerAccess;
 import io.cutwatch.server.raft.LedgerStatus;
 import io.cutwatch.server.raft.RaftLedger;
 import io.cutwatch.server.raft.admission.RaftLedgerConfig;
+import io.cutwatch.server.rocksdb.DiskTable;
 import io.cutwatch.store.StoreConfig;
 import io.cutwatch.wire.Address;
 import java.lang.System.Logger.Level;
@@ -87,6 +88,7 @@ public final class Node implements AutoCloseable {
     this.config = config;
     this.resources = resources;
     Address self = config.self();
+    DiskTable.requireUsable(config.directory());
     DataDirectory data = resources.add(DataDirectory.open(config.directory()));
     ledger = resources.add(startLedger(config, data));
     var owner = new StoreOwner(data.store());

@@ -9,6 +9,7 @@ import io.cutwatch.model.RunEnding;
 import io.cutwatch.model.RunError;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.node.EmbeddedNode;
+import io.cutwatch.node.Patience;
 import io.cutwatch.probe.StampKind;
 import io.cutwatch.probe.scripted.ScriptedProbe;
 import io.cutwatch.report.ShivizExport;
@@ -77,6 +78,47 @@ class AgreeingPageTest {
     browser.await("#runs [href='#run=unreached'] .badge.detected", "failed");
     browser.await("#runs [href='#run=stopped'] .badge.incomplete", "incomplete");
     browser.await("#runs [href='#run=crashed'] .badge.detected", "failed");
+  }
+
+  @Test
+  void aRunThatIsOpenedByItsLinkHasItsResultInWords() {
+    check("missed", new WatchSpec("w", "up[7]@a", null, "detected", null), clashOn("old"));
+    check("excused", CLASH, clashOn("old"));
+
+    open("run=missed");
+    browser.await("header.failed #health", "the run failed");
+    browser.await("#watches .facts", "failed");
+
+    open("run=excused");
+    browser.await("header.good #health", "the run passed");
+    browser.await("#watches .facts", "passed");
+  }
+
+  @Test
+  void aSearchLeavesTheChosenIncident() {
+    check("searched", CLASH, atIntervals(2));
+    open("run=searched&detection=1&incident=1");
+    browser.await("#found", "Incident 1:");
+    String other = browser.text("#found code").contains("k0") ? "k1" : "k0";
+
+    browser.type("#filter [name=key]", other + "\n");
+
+    browser.await("#found code", other);
+  }
+
+  @Test
+  void everyIncidentCanBeListedAndItsExplanationStaysInView() {
+    check("many", CLASH, atIntervals(304));
+    open("run=many");
+    browser.await("#incidents h2", "304 incidents");
+
+    for (int rows : new int[] {205, 304}) {
+      browser.clickLink("More");
+      Patience.eventually(rows + " rows", () -> browser.count("#incidents tbody tr") == rows);
+    }
+
+    String isInView = "document.querySelector('#explanation').offsetTop < innerHeight";
+    assertThat(browser.evaluate(isInView)).isEqualTo(true);
   }
 
   @Test
@@ -170,7 +212,11 @@ class AgreeingPageTest {
             && point.cx.baseVal.value > message.x1.baseVal.value))(
           document.querySelector('.diagram line.chain'))""";
     assertThat(browser.evaluate(leavesFirst)).isEqualTo(true);
-    assertThat(browser.text("#explanation")).contains("held at least until");
+    assertThat(browser.text("#explanation"))
+        .contains(
+            "held at least until",
+            "Its death began its interval: a.",
+            "raised up, before its interval");
   }
 
   @Test
@@ -214,6 +260,17 @@ class AgreeingPageTest {
       for (String key : keys) {
         a.probe().keyedFlag("up").set(key, true);
         b.probe().keyedFlag("up").set(key, true);
+      }
+    };
+  }
+
+  /** Clashes that are an hour apart, so that each is an incident. */
+  private static BiConsumer<ScriptedProbe, ScriptedProbe> atIntervals(int count) {
+    return (a, b) -> {
+      for (int i = 0; i < count; i++) {
+        a.setWall((1 + 3_600L * i) * SECOND);
+        b.setWall((1 + 3_600L * i) * SECOND);
+        clashOn("k" + i).accept(a, b);
       }
     };
   }

@@ -155,7 +155,11 @@ final class Browser implements AutoCloseable {
 
   void type(String selector, String text) {
     driver.findElement(By.cssSelector(selector)).clear();
-    driver.findElement(By.cssSelector(selector)).sendKeys(text);
+    press(selector, text);
+  }
+
+  void press(String selector, String keys) {
+    driver.findElement(By.cssSelector(selector)).sendKeys(keys);
   }
 
   /** Script errors and breaches of the content security policy, since the last call. */

@@ -288,6 +288,7 @@ class CurrentPageTest {
           if (!url.includes('api/status')) return response;
           const status = await response.json();
           status.nodes[0].problems = ['cannot write its log'];
+          status.concerns = [{subject: 'node', level: 'late', title: 'cannot write its log', advice: ''}];
           return Response.json(status);
         }, true)""");
     try {

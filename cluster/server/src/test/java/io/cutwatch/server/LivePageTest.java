@@ -196,6 +196,7 @@ class LivePageTest {
             report: {run: 'r', watches: []},
             status: {
               hosts: [{name: 'h', connected: true, spool_bytes: %d}],
+              concerns: [],
               nodes: [node(%b), node(%b)],
               runs: [{name: 'r', watches: [{name: 'w', lag_bytes: 1024, waiting_for: '%s'}]}]}});
           return `${worst.level}: ${worst.title}`;
@@ -320,6 +321,8 @@ class LivePageTest {
     browser.screenshot("wide");
     browser.activate(".overview a[href*='worker-123']");
     browser.await(".names", "worker-123");
+    browser.press(".overview label select", "worker-599");
+    browser.await(".names", "worker-599");
   }
 
   private static void start(String run, WatchSpec... watches) {

@@ -58,6 +58,19 @@ final class NodeProcess implements AutoCloseable {
     }
   }
 
+  void pause(Duration length) throws IOException, InterruptedException {
+    signal("STOP");
+    Thread.sleep(length.toMillis());
+    signal("CONT");
+  }
+
+  private void signal(String name) throws IOException, InterruptedException {
+    if (new ProcessBuilder("sh", "-c", "kill -" + name + " " + process.pid()).start().waitFor()
+        != 0) {
+      throw new IOException("the node could not be sent SIG" + name);
+    }
+  }
+
   /** As {@code kill -9}. */
   void kill() {
     process.destroyForcibly().onExit().join();

@@ -26,6 +26,7 @@ import io.cutwatch.report.Units;
 import io.cutwatch.server.rocksdb.DiskTable;
 import io.cutwatch.shipper.RecordedHistory;
 import io.cutwatch.shipper.Shipper;
+import io.cutwatch.trace.OtherFormats;
 import io.cutwatch.trace.PlayedHistory;
 import io.cutwatch.trace.Trace;
 import io.cutwatch.trace.TracePlayer;
@@ -109,10 +110,7 @@ final class CheckCommand implements Callable<Integer> {
     List<WatchSpec> specs = since.applyTo(watches);
     Progress progress = new Progress();
     IntConsumer reading = line -> progress.update(() -> "reading line " + Units.number(line));
-    Trace trace =
-        log == null
-            ? readTrace(watches, reading)
-            : log.read(files, watches, since.micros(), reading);
+    Trace trace = read(watches, reading);
     List<PlayedHistory> histories =
         TracePlayer.play(
             trace,
@@ -121,6 +119,16 @@ final class CheckCommand implements Callable<Integer> {
             stamps.kind == null ? StampKind.DEFAULT : stamps.kind,
             percent -> progress.update(() -> "playing the trace: " + percent + "%"));
     return new Played(trace.roster(), specs, histories);
+  }
+
+  private Trace read(List<Watch> watches, IntConsumer reading) throws IOException {
+    try {
+      return log == null
+          ? readTrace(watches, reading)
+          : log.read(files, watches, since.micros(), reading);
+    } catch (BadInputException refusal) {
+      throw OtherFormats.explain(files.get(0), refusal);
+    }
   }
 
   private Trace readTrace(List<Watch> watches, IntConsumer reading) throws IOException {

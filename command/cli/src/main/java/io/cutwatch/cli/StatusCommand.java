@@ -20,6 +20,9 @@ final class StatusCommand implements Callable<Integer> {
   @Option(names = "--json", description = "Print JSON, with every host and process.")
   boolean json;
 
+  @Option(names = "--check", description = "Exit with 3 if anything needs attention.")
+  boolean check;
+
   @Mixin ClusterOptions cluster;
 
   @Override
@@ -31,7 +34,7 @@ final class StatusCommand implements Callable<Integer> {
       } else {
         System.out.print(StatusText.of(status));
       }
+      return check && !status.concerns().isEmpty() ? ExitStatus.INCOMPLETE : ExitStatus.OK;
     }
-    return ExitStatus.OK;
   }
 }

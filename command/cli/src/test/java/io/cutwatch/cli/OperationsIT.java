@@ -59,6 +59,9 @@ class OperationsIT {
       assertThat(on("forget", "idle").expect(2).err()).contains("is connected");
     }
     await(() -> on("status").out().contains("DISCONNECTED"));
+    assertThat(on("status", "--check").expect(3).out())
+        .containsPattern("DISCONNECTED +not known")
+        .contains("No shipper on", "paused or cut off");
     assertThat(start("earlier").err()).contains("shipper of idle", "forget");
     // A second history under a name that the run has: nothing but its host's list can reveal it.
     hold("earlier", "idle", "unseen");

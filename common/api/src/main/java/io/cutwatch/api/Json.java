@@ -15,6 +15,7 @@ import com.fasterxml.jackson.databind.cfg.EnumFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.Gap;
+import java.util.List;
 import java.util.Map;
 
 /** The JSON form of everything that users see: snake_case names, and no field for a null. */
@@ -32,6 +33,7 @@ public final class Json {
           .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
           .disable(StreamWriteFeature.AUTO_CLOSE_TARGET)
           .addMixIn(Gap.class, WithAdvice.class)
+          .addMixIn(Status.class, WithConcerns.class)
           .addMixIn(CutEntry.class, MarkedIfBound.class)
           .build();
 
@@ -41,6 +43,14 @@ public final class Json {
     @JsonProperty
     @SuppressWarnings("UnusedMethod") // Jackson reads its annotation.
     String advice();
+  }
+
+  /** The same holds of a status's concerns. */
+  @JsonIgnoreProperties(value = "concerns", allowGetters = true)
+  private interface WithConcerns {
+    @JsonProperty
+    @SuppressWarnings("UnusedMethod") // Jackson reads its annotation.
+    List<Concern> concerns();
   }
 
   /** Detections that were shown before these fields existed must not change. */

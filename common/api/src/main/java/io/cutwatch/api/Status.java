@@ -8,6 +8,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The cluster's health as one node sees it. It is advice for people, and decides no verdict. */
 public record Status(List<Node> nodes, List<Host> hosts, List<Run> runs, Placement placement) {
+  /** Empty if all is well. The most pressing come first. */
+  public List<Concern> concerns() {
+    return Concern.allOf(this);
+  }
+
   /**
    * Where the copies are.
    *
@@ -72,7 +77,7 @@ public record Status(List<Node> nodes, List<Host> hosts, List<Run> runs, Placeme
    * An application host.
    *
    * @param connected every spool under its name has a shipper that is connected
-   * @param spoolBytes what waits in its spools to be confirmed
+   * @param spoolBytes what waits in its spools to be confirmed, as far as connected shippers say
    * @param problem why some spools are not shipped
    * @param clock null while it is not measured
    */

@@ -49,6 +49,9 @@ public record Excerpt(boolean direct, List<Lane> lanes, List<Message> messages, 
       long time, long position, String what, @Nullable Long micros, @Nullable String note) {
     /** What ends a near miss's interval that was open at an exit or a kill. No history has it. */
     public static final String LIFE_ENDED = "was last alive";
+
+    /** What starts an interval that holds because its process has died. */
+    public static final String WENT_DOWN = "went down";
   }
 
   /** A message between lanes, which are given by their indexes. It has no wall time. */

@@ -63,6 +63,7 @@ final class DetectionLayout {
     }
     caveats(detection);
     caveat(
+        page,
         "The hosts' clocks were out of their tolerance at the time, so it may not hold on a true clock: ",
         reported.breaches(),
         any -> true,
@@ -136,7 +137,8 @@ final class DetectionLayout {
         heard = Math.max(heard, other.clock().getOrDefault(entry.process(), 0L));
       }
     }
-    return "heard " + heard + " < until " + entry.until();
+    // A join has the entry's own clock in it too.
+    return (join == null ? "heard " : "heard at most ") + heard + " < until " + entry.until();
   }
 
   private static long lastStart(List<CutEntry> cut) {
@@ -164,9 +166,10 @@ final class DetectionLayout {
 
   private void caveats(Detection detection) {
     List<CutEntry> cut = detection.cut();
-    caveat("Exited with the interval open: ", cut, CutEntry::exited, CutEntry::process);
+    caveat(page, "Exited before its interval ended: ", cut, CutEntry::exited, CutEntry::process);
     long lastStart = lastStart(cut);
     caveat(
+        page,
         "This rests on a process that was last seen alive before another's interval began, which"
             + " WHILE ALIVE would rule out: ",
         cut,
@@ -179,11 +182,13 @@ final class DetectionLayout {
       unseenOrder(detection);
     }
     caveat(
+        page,
         "A stamp or some history is missing, so these clocks are upper bounds, which still prove it: ",
         cut,
         entry -> entry.clockIsBound() && !entry.neverEnds(),
         CutEntry::process);
     caveat(
+        page,
         "An earlier match may hide in a gap: ",
         detection.afterGaps(),
         gap -> true,
@@ -193,6 +198,7 @@ final class DetectionLayout {
   private void unseenOrder(Detection detection) {
     List<CutEntry> cut = detection.cut();
     caveat(
+        page,
         "Messages came with no stamp, so an ordering may be hidden: ",
         cut,
         entry -> entry.unstamped() > 0,
@@ -213,8 +219,8 @@ final class DetectionLayout {
         && entry.clock().keySet().stream().allMatch(entry.process()::equals);
   }
 
-  private <T> void caveat(
-      String text, List<T> all, Predicate<T> applies, Function<T, String> name) {
+  static <T> void caveat(
+      Page page, String text, List<T> all, Predicate<T> applies, Function<T, String> name) {
     List<String> affected = all.stream().filter(applies).map(name).distinct().toList();
     if (!affected.isEmpty()) {
       int others = affected.size() - MAX_NAMES;

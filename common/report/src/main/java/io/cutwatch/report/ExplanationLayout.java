@@ -59,6 +59,7 @@ final class ExplanationLayout {
       if (explanation.removed()) {
         removal(excerpt);
       }
+      deaths(excerpt);
       falls(excerpt);
       news(excerpt);
       return;
@@ -87,6 +88,18 @@ final class ExplanationLayout {
     page.sentence(
         "No report has this detection."
             + (isUnsure ? " An interval that is shown as open may have ended since." : ""));
+  }
+
+  private void deaths(Excerpt excerpt) {
+    DetectionLayout.caveat(
+        page,
+        "Its death began its interval: ",
+        excerpt.lanes(),
+        lane ->
+            lane.interval() != null
+                && lane.interval().start() != null
+                && lane.interval().start().what().equals(Event.WENT_DOWN),
+        Lane::process);
   }
 
   private void falls(Excerpt excerpt) {
@@ -140,11 +153,12 @@ final class ExplanationLayout {
     if (event == null) {
       return news.exact() ? "none" : "not known";
     }
-    long from = interval.start() == null ? 0 : interval.start().position();
+    // By time, since a death has the position of the event before it.
+    long from = interval.start() == null ? 0 : interval.start().time();
     String where =
-        event.position() < from
+        event.time() < from
             ? "before its interval"
-            : event.position() == from ? "which began its interval" : "in its interval";
+            : event.time() == from ? "which began its interval" : "in its interval";
     return (news.exact() ? "" : "at least: ") + what(event) + ", " + where;
   }
 

@@ -41,7 +41,7 @@ public record IncidentSummary(Incident incident) {
   private String overlaps() {
     long open = incident.detectionCount() - incident.overlapCount() - incident.apartCount();
     if (incident.overlapCount() == 0 && open > 0) {
-      return share(open) + " may have overlapped in real time";
+      return "for " + share(open) + ", an overlap in real time was not known at detection";
     }
     return (open > 0 ? "at least " : "")
         + share(incident.overlapCount())

@@ -1,5 +1,6 @@
 package io.cutwatch.report;
 
+import io.cutwatch.api.Concern;
 import io.cutwatch.api.Status;
 import io.cutwatch.model.Clocks;
 import java.time.Duration;
@@ -35,7 +36,18 @@ public final class StatusText {
           .append(processes(run.processes()))
           .append(run.offRoster().isEmpty() ? "" : "  " + Layout.offRoster(run.offRoster()) + "\n");
     }
-    return text.toString();
+    return text.append(concerns(status.concerns())).toString();
+  }
+
+  private static String concerns(List<Concern> concerns) {
+    return concerns.isEmpty()
+        ? ""
+        : concerns.stream()
+                .limit(MAX_ROWS)
+                .map(
+                    concern -> "  " + SafeText.of(concern.title() + ". " + concern.advice()) + "\n")
+                .collect(Collectors.joining("", "\nNeeds attention\n", ""))
+            + more("  ", concerns.size());
   }
 
   private static String nodes(List<Status.Node> nodes) {
@@ -122,7 +134,7 @@ public final class StatusText {
                 table.add(
                     host.name(),
                     shipper(host),
-                    Units.bytes(host.spoolBytes()),
+                    host.connected() ? Units.bytes(host.spoolBytes()) : "not known",
                     clock(host.clock())));
     return table.text("") + more("", hosts.size());
   }
@@ -180,7 +192,8 @@ public final class StatusText {
   }
 
   private static String watches(List<Status.Watch> watches) {
-    Table table = new Table("watch", "detections", "behind by", "checked on", "waiting for");
+    Table table =
+        new Table("watch", "detections", "confirmed, unchecked", "checked on", "waiting for");
     for (Status.Watch watch : watches) {
       table.add(
           watch.name(),

@@ -43,7 +43,7 @@ class ReportsTest {
                 west     1         t=20 ms    open at exit, held at least until t=21 ms  heard 0 < until 5
                 These could have held at once: none ended before another began.
                 On the wall clock they did not overlap, but were 6 ms apart.
-                Exited with the interval open: west.
+                Exited before its interval ended: west.
                 Messages came with no stamp, so an ordering may be hidden: 2 to west.
 
               Showing 1 of 1,000,000 detections
@@ -105,7 +105,7 @@ class ReportsTest {
             .toList();
     Detection wide = new Detection("all", "", Map.of(), cut, Map.of("w0", 7L), null, List.of());
     assertThat(TextReport.of(new Reported(1, wide)))
-        .contains("the start", "heard 7 < until 8", "and 1,188 more")
+        .contains("the start", "heard at most 7 < until 8", "and 1,188 more")
         .hasLineCount(16);
   }
 

@@ -80,7 +80,7 @@ class GroupingTest {
         .map(each -> new IncidentSummary(each).toString())
         .containsExactly(
             "2 keys, between a and real, over 19 s; at least 1 overlapped in real time",
-            "1 key, between a and open; 1 may have overlapped in real time",
+            "1 key, between a and open; for 1, an overlap in real time was not known at detection",
             "1 key, between a and timeless",
             "2 detections on 1 key, between a and apart; none overlapped in real time",
             "1 key, between a and known; 1 overlapped in real time; 1 known");

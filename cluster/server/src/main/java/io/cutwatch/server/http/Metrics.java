@@ -92,7 +92,9 @@ public final class Metrics implements Routes {
           "host_connected", "1 if its shipper is connected", labels, host.connected() ? 1 : 0);
       gauges.add(
           "host_problems", "1 if status names a problem", labels, host.problem() == null ? 0 : 1);
-      gauges.add("host_spool_bytes", "History yet to be confirmed", labels, host.spoolBytes());
+      if (host.connected()) {
+        gauges.add("host_spool_bytes", "History yet to be confirmed", labels, host.spoolBytes());
+      }
       Status.Clock clock = host.clock();
       if (clock != null) {
         gauges.add(

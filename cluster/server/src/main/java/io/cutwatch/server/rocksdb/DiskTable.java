@@ -7,6 +7,7 @@ import io.cutwatch.ledger.LocalLedger;
 import io.cutwatch.ledger.RowCounts;
 import io.cutwatch.ledger.Table;
 import io.cutwatch.ledger.TableFailure;
+import io.cutwatch.model.BadInputException;
 import io.cutwatch.os.Daemons;
 import io.cutwatch.os.DamagedFileException;
 import io.cutwatch.os.Directories;
@@ -104,6 +105,7 @@ public final class DiskTable implements Table {
   }
 
   private DiskTable(Path directory, Consumer<DiskTable> start) {
+    requireUsable(directory);
     files = directory.resolve("table");
     loadLibrary(directory);
     cache = new LRUCache(CACHE_BYTES, 2);
@@ -124,6 +126,15 @@ public final class DiskTable implements Table {
                     .setFilterPolicy(filter));
     unlogged = new WriteOptions().setDisableWAL(true);
     start.accept(this);
+  }
+
+  /** RocksDB gets a path in JNI's form of UTF-8, which spells such characters another way. */
+  public static void requireUsable(Path directory) {
+    if (!directory.toAbsolutePath().toString().codePoints().allMatch(Character::isBmpCodePoint)) {
+      throw new BadInputException(
+          directory.toAbsolutePath()
+              + ": RocksDB cannot use a path with a character above U+FFFF, such as an emoji");
+    }
   }
 
   /**

@@ -254,7 +254,7 @@ public final class CutInquiry extends Inquiry {
       if (beganAtDeath()) {
         // As a next event would, it follows all that the process sent and received.
         time = timeline.timeAfter(entry.from());
-        start = new Event(time, entry.from(), "went down", entry.startMicros(), null);
+        start = new Event(time, entry.from(), Event.WENT_DOWN, entry.startMicros(), null);
       }
       CutEntry.Hold hold = entry.hold();
       var holding =

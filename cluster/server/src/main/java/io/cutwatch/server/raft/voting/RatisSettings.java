@@ -28,6 +28,15 @@ final class RatisSettings {
     return properties;
   }
 
+  /**
+   * A leader that lost its majority would sit out elections for 10 s, though it may be needed. The
+   * same setting is the pause of the JVM after which a leader resigns, even a sole voter. Ratis
+   * reads that before it asks for the state machine, and the other afterwards, so call this then.
+   */
+  static void sitOutBriefly(RaftProperties properties) {
+    RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, millis(500));
+  }
+
   /** As text, Ratis would split the path at commas, trim it, and expand <code>${...}</code>. */
   private static RaftProperties storingIn(Path storage) {
     return new RaftProperties() {
@@ -45,8 +54,6 @@ final class RatisSettings {
     // wait this long for a silent leader: see EarlyElection.
     RaftServerConfigKeys.Rpc.setTimeoutMin(properties, millis(300));
     RaftServerConfigKeys.Rpc.setTimeoutMax(properties, millis(600));
-    // A leader that lost its majority would sit out elections for 10 s, though it may be needed.
-    RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, millis(500));
     // A server would shut down after a pause of a minute.
     RaftServerConfigKeys.setCloseThreshold(properties, TimeDuration.valueOf(3650, TimeUnit.DAYS));
     RaftServerConfigKeys.setStagingTimeout(properties, millis(10_000));

@@ -147,7 +147,11 @@ public final class Voter implements AutoCloseable {
             .setProperties(properties)
             .setParameters(parameters)
             .setThreadGroup(RatisThreads.GROUP)
-            .setStateMachine(machine)
+            .setStateMachineRegistry(
+                onlyGroup -> {
+                  RatisSettings.sitOutBriefly(properties);
+                  return machine;
+                })
             .build();
     division = server.getDivision(group);
     answers =

@@ -1,13 +1,13 @@
 // Judges whether what the page shows of a run can be relied on. It draws nothing.
 
-import { bytes, count } from "./units.js";
+import { bytes } from "./units.js";
 
 // More than is on its way under the standard load.
 const BACKLOG_BYTES = 8 << 20;
 const NAMED = 3;
 
 // The most pressing come first. "bad" and "late" mean that a match may have gone unseen so far.
-const LEVELS = ["bad", "late", "warn", "unknown", "good"];
+const LEVELS = ["bad", "late", "failed", "warn", "unknown", "good"];
 
 const concern = (level, title, advice) => ({ level, title, advice });
 
@@ -20,7 +20,7 @@ export const awaitsRoster = ({ condition, gaps }) =>
   /(^|[\s"])(all(\s+[^\s@[]|")|at\s+most\s+\d)/i.test(condition.replace(/"(\\.|[^"\\])*"/g, '""')) &&
   gaps.some((gap) => gap.reason === NO_ROSTER);
 
-export const isBlind = ([worst]) => !["good", "warn"].includes(worst.level);
+export const isBlind = ([worst]) => !["good", "warn", "failed"].includes(worst.level);
 
 // Never empty. `status` is undefined unless it is fresh, and `run` and `report` if there is no run.
 export function concernsOf({ silentSince, refusal, status, run, report }) {
@@ -34,15 +34,27 @@ export function concernsOf({ silentSince, refusal, status, run, report }) {
       run &&
       report && [ofHosts(status, run), ofCheckers(status, report), ofGaps(report), ofRoster(status, report)],
     report && ofEnding(report),
-    status && ofNodes(status.nodes),
+    report?.settled && ofResult(report),
+    status?.concerns.filter((each) => each.subject === "node"),
     !status || (run && !report)
       ? concern("unknown", "Asking the node", "")
-      : concern("good", !run ? "No run is shown" : report.settled ? "Verdicts are final" : "Keeping up", ""),
+      : concern(
+          "good",
+          !run ? "No run is shown" : report.settled ? "Verdicts are final: the run passed" : "Keeping up",
+          "",
+        ),
   ]
     .flat(Infinity)
     .filter(Boolean)
     .sort((a, b) => LEVELS.indexOf(a.level) - LEVELS.indexOf(b.level));
   return all.length > 1 ? all.filter((each) => each.level !== "good") : all;
+}
+
+function ofResult({ watches }) {
+  const has = (result) => watches.some((watch) => watch.result === result);
+  return has("failed")
+    ? concern("failed", "Verdicts are final: the run failed", "")
+    : has("incomplete") && concern("unknown", "Verdicts are final: the run is incomplete", "");
 }
 
 function ofEnding({ errors = [], cut_short }) {
@@ -67,7 +79,8 @@ function ofHosts({ hosts }, run) {
       concern(
         "bad",
         `No shipper on ${names(away)}`,
-        "Nothing from there is being checked. Start `cutwatch ship` there again.",
+        "Nothing from there is being checked. If its shipper still runs, it is paused or cut off. " +
+          "Otherwise start `cutwatch ship` there.",
       ),
     failing.length > 0 &&
       concern(
@@ -138,38 +151,5 @@ function ofRoster({ runs }, report) {
         `Not on the roster: ${names(strangers)}`,
         "ALL leaves such a process out. Check its name, and the roster.",
       ),
-  ];
-}
-
-function ofNodes(nodes) {
-  const down = nodes.filter((node) => !node.up).map((node) => node.address);
-  const up = nodes.filter((node) => node.up);
-  const hasMajority = 2 * up.length > nodes.length;
-  // A problem, such as a full disk or a checker with no memory, may stop that node's work.
-  const othersCarryOn = 2 * up.filter((node) => node.problems.length === 0).length > nodes.length;
-  return [
-    down.length > 0 &&
-      concern(
-        hasMajority ? "warn" : "bad",
-        `${names(down)} down`,
-        hasMajority
-          ? "The others carry on. Restart it, or take it out with `cutwatch cluster leave`."
-          : "Nothing is confirmed without a majority of the nodes. Restart them.",
-      ),
-    up.map((node) => [
-      node.problems.map((problem) =>
-        concern(
-          othersCarryOn ? "warn" : "late",
-          `${node.address}: ${problem}`,
-          "If this lasts, look at that node's log.",
-        ),
-      ),
-      node.missing_copies > 0 &&
-        concern(
-          "warn",
-          `${node.address} lacks ${count(node.missing_copies, "copy", "copies")}`,
-          "It is fetching them. Stop no other node until it is done.",
-        ),
-    ]),
   ];
 }

@@ -6,14 +6,14 @@ import { linkTo, linkWith } from "./place.js";
 import { count, number, time } from "./units.js";
 
 const FEW = 5;
-const MANY = 200;
+const MORE = 200;
 
 // The node is asked again only when it may have more to say.
 let known = {};
 let asking;
 
 export async function showIncidents(report, edition, here) {
-  const limit = here.incidents === "many" ? MANY : FEW;
+  const limit = here.incidents ?? FEW;
   const subject = JSON.stringify([report.run, edition, limit]);
   known = known.subject === subject ? { ...known, here } : { subject, limit, here };
   draw();
@@ -64,8 +64,8 @@ function draw() {
         answer.through < answer.last_sequence &&
           html("span", { class: "muted" }, `in the first ${count(answer.through, "detection")}`),
         here.incident !== undefined && button("Detections of all", { incident: undefined, through: undefined }),
-        total > FEW &&
-          (limit === FEW ? button("More", { incidents: "many" }) : button("Fewer", { incidents: undefined })),
+        total > limit && button("More", { incidents: limit + MORE }),
+        limit > FEW && button("Fewer", { incidents: undefined }),
       ),
     ),
     table([["#", "watch", "what", "from"], ...shown.map((each) => row(each, here))]),

@@ -168,6 +168,8 @@ function applyFilter(event) {
   event.preventDefault();
   const value = (name) => filter.elements[name].value.trim() || undefined;
   const chosen = { key: filter.elements.key.value || undefined, with: value("with"), through: undefined };
+  // A search is of all detections, and not only of the incident that was last chosen.
+  chosen.incident = undefined;
   location.hash =
     event.target.name === "watch" ? linkTo({ ...chosen, run: place().run, watch: value("watch") }) : linkWith(chosen);
 }
@@ -192,6 +194,9 @@ document.addEventListener("click", (event) => {
   if (button) {
     act({ ...button.dataset });
   }
+});
+document.getElementById("explanation").addEventListener("change", ({ target }) => {
+  location.hash = linkWith({ detection: target.dataset.detection, process: [target.value] });
 });
 window.addEventListener("hashchange", followAddress);
 followAddress();

@@ -10,6 +10,8 @@ const HEIGHT = 220;
 // Far outliers run off the edge, so that they do not squeeze the rest together.
 const OUTLIERS = 0.02;
 
+const BY_NAME = new Intl.Collator("en", { numeric: true }).compare;
+
 export function overview({ lanes }, detection) {
   const members = lanes.filter((lane) => lane.interval);
   if (members.every((lane) => lane.detailed)) {
@@ -49,7 +51,21 @@ export function overview({ lanes }, detection) {
       "figcaption",
       {},
       `All ${number(members.length)} intervals and the cut through them, by Lamport time. `,
-      "The dark ones are shown in detail below; click another to show it.",
+      "The dark ones are shown in detail below. Click another, or ",
+      html(
+        "label",
+        {},
+        "choose a process to detail",
+        html(
+          "select",
+          { "data-detection": detection },
+          html("option", { value: "", disabled: "", selected: "" }, ""),
+          members
+            .map((lane) => lane.process)
+            .sort(BY_NAME)
+            .map((process) => html("option", { value: process }, process)),
+        ),
+      ),
     ),
   );
 }

@@ -17,8 +17,8 @@ export function place() {
     with: values.get("with") || undefined,
     // It has only those of this incident.
     incident: number("incident"),
-    // "many" for the long list of incidents.
-    incidents: values.get("incidents") ?? undefined,
+    // How many incidents are listed, if not a few.
+    incidents: number("incidents"),
     // The list ends with this many-th detection. With none, it follows the newest.
     through: number("through"),
   };

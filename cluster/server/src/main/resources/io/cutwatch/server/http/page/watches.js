@@ -72,6 +72,7 @@ function watchRow(report, watch, progress, isBlind, here) {
   const gaps = watch.gaps.filter((gap) => report.finished || !isUsualWhileLive(gap, watch));
   const atLeast = watch.gaps.length === GAPS_FETCHED ? "at least " : "";
   const facts = [
+    (report.settled || watch.result === "failed") && watch.result !== watch.verdict && watch.result,
     watch.detection_count > 0 && count(watch.detection_count, "detection"),
     watch.known_count > 0 && `${number(watch.known_count)} known`,
     watch.expect !== undefined && `expected to be ${watch.expect}`,
