@@ -11,6 +11,7 @@
   <modules>
     <module>clients/probe</module>
     <module>common/model</module>
+    <module>clients/agent</module>
     <module>common/wire</module>
     <module>common/api</module>
     <module>common/report</module>
@@ -39,6 +40,7 @@
     <module>clients/adapters/locks</module>
     <module>clients/adapters/http</module>
     <module>clients/adapters/opentelemetry</module>
+    <module>examples/agent</module>
     <module>examples/microraft</module>
     <module>command/archive</module>
   </modules>

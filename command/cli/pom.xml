@@ -41,6 +41,13 @@
       <artifactId>cutwatch-load</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <!-- Its build makes the jar in lib/agent. -->
+    <dependency>
+      <groupId>io.cutwatch</groupId>
+      <artifactId>cutwatch-agent</artifactId>
+      <version>${project.version}</version>
+      <scope>provided</scope>
+    </dependency>
     <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>

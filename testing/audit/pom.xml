@@ -42,6 +42,12 @@
     <!-- For the launcher, and for the tests of the product as a whole. -->
     <dependency>
       <groupId>io.cutwatch</groupId>
+      <artifactId>cutwatch-agent</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.cutwatch</groupId>
       <artifactId>cutwatch-cli</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>

@@ -7,6 +7,10 @@
       <source>${project.build.directory}/commit</source>
       <outputDirectory>lib</outputDirectory>
     </file>
+    <file>
+      <source>${project.basedir}/../../clients/agent/target/cutwatch-agent.jar</source>
+      <outputDirectory>lib/agent</outputDirectory>
+    </file>
   </files>
   <fileSets>
     <fileSet>

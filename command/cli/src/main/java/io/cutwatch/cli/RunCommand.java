@@ -9,6 +9,7 @@ import io.cutwatch.cli.console.LiveDetections;
 import io.cutwatch.cli.console.Terminal;
 import io.cutwatch.cli.console.VerdictWait;
 import io.cutwatch.cli.console.WaitEnd;
+import io.cutwatch.cli.options.AgentOption;
 import io.cutwatch.cli.options.ClockToleranceOption;
 import io.cutwatch.cli.options.PortConverter;
 import io.cutwatch.cli.options.ReportOptions;
@@ -84,6 +85,7 @@ final class RunCommand implements Callable<Integer> {
   @Nullable Path exportFile;
 
   @Spec CommandSpec spec;
+  @Mixin AgentOption agent;
   @Mixin RosterOptions rosterOptions;
   @Mixin StampsOption stamps;
   @Mixin ClockToleranceOption clockTolerance;
@@ -96,6 +98,7 @@ final class RunCommand implements Callable<Integer> {
     report.validate();
     ExportCommand.requireWritable(spec.findOption("--export"));
     List<Watch> watches = WatchesFile.read(watchesFile);
+    agent.checkRules();
     List<String> roster = rosterOptions.roster();
     if (roster != null) {
       var members = new RosterCheck(roster);
@@ -190,7 +193,7 @@ final class RunCommand implements Callable<Integer> {
   /** Returns the program's exit status, or none if it had to be stopped. */
   private OptionalInt watchProgram(Debugger node, String run, Path spool)
       throws IOException, InterruptedException {
-    Map<String, String> environment = new HashMap<>();
+    Map<String, String> environment = new HashMap<>(agent.environment());
     environment.put(ProbeBuilder.RUN_VARIABLE, run);
     environment.put(ProbeBuilder.SPOOL_VARIABLE, spool.toString());
     if (stamps.kind != null) {

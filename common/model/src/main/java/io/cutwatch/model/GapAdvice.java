@@ -77,6 +77,9 @@ final class GapAdvice {
               "Correct the pattern that standard error names. If the log rightly has no such event,"
                   + " end the pattern with `|$.`."),
           rule(
+              "a rule of the agent for .* has failed",
+              "Correct the rule that the program's standard error names, and run it again."),
+          rule(
               "the roster has no process for .*",
               "Correct the process's name in the watch, and add the watch again."),
           rule(

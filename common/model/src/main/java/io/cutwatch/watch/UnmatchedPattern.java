@@ -25,8 +25,12 @@ public enum UnmatchedPattern {
   /** The name of a flag that is never raised, and says that this term may have been hidden. */
   public static String marker(Term term) {
     String subject = term.negated() ? term.toString() : term.flag();
+    return shortened(subject) + " (no event to " + neededBy(term).verb + " it)";
+  }
+
+  static String shortened(String subject) {
     int[] start = subject.codePoints().limit(MAX_NAME_CODE_POINTS).toArray();
-    return new String(start, 0, start.length) + " (no event to " + neededBy(term).verb + " it)";
+    return new String(start, 0, start.length);
   }
 
   public String gapReason(String flag) {

@@ -40,6 +40,7 @@ class ArchitectureTest {
     "shiviz,   model watch trace",
     "report,   model watch api",
     "launch,   model os wire api",
+    "agent,    model watch probe",
     "verify,   model watch history api",
   })
   void aPartFollowsOnlyItsArrows(String part, String allowed) {
@@ -56,6 +57,9 @@ class ArchitectureTest {
   /** Each package of a divided part is followed by the others of that part which it may use. */
   @ParameterizedTest
   @CsvSource({
+    "agent,         rules,",
+    "agent,         flags,       rules hooks weaving",
+    "agent,         tcp,         rules hooks weaving",
     "store,         disk,",
     "store,         bytes,",
     "store,         mirror,      disk bytes",
@@ -116,7 +120,7 @@ class ArchitectureTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"history", "oracle", "model", "os"})
+  @ValueSource(strings = {"agent.hooks", "history", "oracle", "model", "os"})
   void aPartNeedsOnlyTheJdk(String part) {
     classes()
         .that()

@@ -145,6 +145,10 @@ public final class Handover {
    * the checker has it in time.
    */
   public void awaitShipped() {
+    awaitShipped(run);
+  }
+
+  public static void awaitShipped(TestRun run) {
     Map<String, String> variables = run.environment();
     var spool = new Spool(Path.of(requireNonNull(variables.get(ProbeBuilder.SPOOL_VARIABLE))));
     try {

@@ -3,6 +3,7 @@ package io.cutwatch.cli.options;
 import io.cutwatch.model.BadInputException;
 import java.io.File;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -39,6 +40,13 @@ public final class UserCommand {
         environment.put(name.substring(SET_ASIDE.length()), environment.remove(name));
       }
     }
+  }
+
+  /** The value that the user's shell gave a variable, or else empty. */
+  static String usersValueOf(String variable) {
+    Map<String, String> environment = new HashMap<>(System.getenv());
+    restore(environment);
+    return environment.getOrDefault(variable, "");
   }
 
   private static void requireExecutable(String program) {

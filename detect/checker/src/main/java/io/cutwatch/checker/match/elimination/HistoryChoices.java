@@ -9,6 +9,7 @@ import io.cutwatch.model.Gap;
 import io.cutwatch.watch.AllBut;
 import io.cutwatch.watch.AtLeast;
 import io.cutwatch.watch.Condition;
+import io.cutwatch.watch.FailedRule;
 import io.cutwatch.watch.Glob;
 import io.cutwatch.watch.RosterCheck;
 import io.cutwatch.watch.Term;
@@ -193,6 +194,7 @@ public final class HistoryChoices {
         all.add(gap);
       }
     }
+    all.addAll(FailedRule.gaps(condition, marker -> run.flagNames().isDeclared(marker, false)));
     return all;
   }
 

@@ -1,0 +1,33 @@
+package io.cutwatch.agent.tcp;
+
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+
+/** One direction of a TCP connection: the sender's address and port, then the receiver's. */
+record Flow(ByteBuffer ends) {
+  private static final int ADDRESS_BYTES = 16;
+  private static final int END_BYTES = ADDRESS_BYTES + Short.BYTES;
+  private static final int BYTES = 2 * END_BYTES;
+
+  /** For a notice that is of no connection. */
+  static final Flow NONE = new Flow(ByteBuffer.allocate(BYTES));
+
+  static Flow of(InetSocketAddress from, InetSocketAddress to) {
+    return new Flow(
+        ByteBuffer.allocate(BYTES)
+            .put(0, from.getAddress().getAddress())
+            .putShort(ADDRESS_BYTES, (short) from.getPort())
+            .put(END_BYTES, to.getAddress().getAddress())
+            .putShort(END_BYTES + ADDRESS_BYTES, (short) to.getPort()));
+  }
+
+  static Flow read(ByteBuffer datagram) {
+    byte[] ends = new byte[BYTES];
+    datagram.get(ends);
+    return new Flow(ByteBuffer.wrap(ends));
+  }
+
+  void write(ByteBuffer datagram) {
+    datagram.put(ends.duplicate());
+  }
+}

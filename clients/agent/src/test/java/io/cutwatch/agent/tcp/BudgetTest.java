@@ -1,0 +1,28 @@
+package io.cutwatch.agent.tcp;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class BudgetTest {
+  private static final long SECOND = 1_000_000_000;
+
+  @Test
+  void itAllowsItsRateAndSavesForFiveSeconds() {
+    var budget = new Budget(100, 0);
+    assertThat(LongStream.range(0, 9999).filter(i -> budget.spend(60 * SECOND))).hasSize(500);
+    assertThat(LongStream.range(0, 9999).filter(i -> budget.spend(61 * SECOND))).hasSize(100);
+  }
+
+  @Test
+  void newsGoesOnlyAsFarAsItHasHopsLeft() {
+    var news = new News();
+    news.flagChanged();
+    long told = news.edition();
+    news.add(2);
+    assertThat(news.hopsSince(0)).isEqualTo(News.HOPS);
+    assertThat(news.hopsSince(told)).isEqualTo(2);
+    assertThat(news.hopsSince(news.edition())).isZero();
+  }
+}

@@ -1,0 +1,5 @@
+ports: [7411]
+rules:
+  - hold: working
+    during: Turns.work
+    key: $1

@@ -1,0 +1,1 @@
+two-at-work: working[$file]@$a AND working[$file]@$b

@@ -1,0 +1,106 @@
+import io.cutwatch.probe.Probe;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.StandardSocketOptions;
+import java.nio.ByteBuffer;
+import java.nio.channels.SelectionKey;
+import java.nio.channels.Selector;
+import java.nio.channels.ServerSocketChannel;
+import java.nio.channels.SocketChannel;
+
+/**
+ * A server that does nothing but read and write, and clients that saturate it.
+ *
+ * <p>Echo server PORT, or Echo client PORT and the arguments of {@link Slices}. With -Dframed=true,
+ * both ends use {@link Framing}.
+ */
+final class Echo {
+  private static final int MESSAGE_BYTES = 100;
+  private static final int CLIENT_THREADS = 4;
+  private static final int CONNECTIONS_OF_EACH = 16;
+  private static final Probe PROBE =
+      Boolean.getBoolean("framed") ? Probe.open("echo-" + ProcessHandle.current().pid()) : null;
+
+  private final SocketChannel channel;
+  private final Framing framing;
+
+  private Echo(SocketChannel channel) throws IOException {
+    this.channel = channel.setOption(StandardSocketOptions.TCP_NODELAY, true);
+    framing = PROBE == null ? null : new Framing(PROBE, channel);
+  }
+
+  public static void main(String[] arguments) throws Exception {
+    var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), Integer.parseInt(arguments[1]));
+    if (arguments[0].equals("server")) {
+      serve(address);
+    } else {
+      var slices = new Slices(arguments, 2);
+      for (int i = 0; i < CLIENT_THREADS; i++) {
+        new Thread(() -> load(address, slices)).start();
+      }
+      slices.report();
+    }
+  }
+
+  private int read(ByteBuffer into) throws IOException {
+    return framing == null ? channel.read(into) : framing.read(into);
+  }
+
+  private void write(ByteBuffer bytes) throws IOException {
+    while (bytes.hasRemaining()) {
+      int unused = framing == null ? channel.write(bytes) : framing.write(bytes);
+    }
+  }
+
+  private static void serve(InetSocketAddress address) throws IOException {
+    Selector selector = Selector.open();
+    ServerSocketChannel server = ServerSocketChannel.open().bind(address, 1000);
+    server.configureBlocking(false).register(selector, SelectionKey.OP_ACCEPT);
+    ByteBuffer buffer = ByteBuffer.allocateDirect(4096);
+    while (true) {
+      selector.select();
+      for (SelectionKey key : selector.selectedKeys()) {
+        if (key.attachment() instanceof Echo client) {
+          if (client.read(buffer.clear()) < 0) {
+            return;
+          }
+          handle(client.channel.hashCode() & 63);
+          client.write(buffer.flip());
+        } else {
+          SocketChannel client = server.accept();
+          client.configureBlocking(false).register(selector, SelectionKey.OP_READ, new Echo(client));
+        }
+      }
+      selector.selectedKeys().clear();
+    }
+  }
+
+  /** For a rule that acts on every request. */
+  static void handle(int key) {}
+
+  private static void load(InetSocketAddress address, Slices slices) {
+    try {
+      Echo[] lines = new Echo[CONNECTIONS_OF_EACH];
+      for (int i = 0; i < lines.length; i++) {
+        lines[i] = new Echo(SocketChannel.open(address));
+      }
+      ByteBuffer buffer = ByteBuffer.allocateDirect(MESSAGE_BYTES);
+      for (Echo line : lines) {
+        line.write(buffer.clear());
+      }
+      while (true) {
+        slices.awaitTurn();
+        for (Echo line : lines) {
+          for (buffer.clear(); buffer.hasRemaining(); ) {
+            line.read(buffer);
+          }
+          line.write(buffer.flip());
+        }
+        slices.done.add(lines.length);
+      }
+    } catch (IOException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+}
