@@ -125,9 +125,9 @@ public final class Dispatcher {
       answerRollCalls();
     }
     clockWatch.tick(views.current(), placement.stores());
-    boolean owesPages = discover() || stopping || streams.haveBacklog();
-    if (timetable.takeTick() || owesPages || !hasShipped) {
-      ship(now);
+    boolean awaited = discover() || stopping;
+    if (timetable.takeTick() || awaited || streams.haveBacklog() || !hasShipped) {
+      ship(awaited, now);
     }
     boolean ending = tendRuns(now) || stopping;
     if (upkeep) {
@@ -167,7 +167,7 @@ public final class Dispatcher {
     return owesPages;
   }
 
-  private void ship(long now) {
+  private void ship(boolean awaited, long now) {
     if (!routed || router.isOutdated(streams.all(), now)) {
       routed = true;
       router.route(placement, streams.all());
@@ -181,7 +181,7 @@ public final class Dispatcher {
     boolean lazyToo = timetable.takeLazyTurn();
     for (StreamWriter stream : streams.all()) {
       if (!held.contains(stream.id.run())) {
-        stream.send(lazyToo, now);
+        stream.send(lazyToo, awaited, now);
       }
     }
     for (StoreLink link : router.links()) {

@@ -19,6 +19,7 @@ final class StoreLink extends DialledLink {
   private final Dispatcher dispatcher;
   private List<Stretch> queued = new ArrayList<>();
   private int queuedBytes;
+  private boolean pressing;
   private final ViewParts viewParts = new ViewParts();
   private Message.Hints hints = Message.Hints.FIRST;
   private @Nullable String cluster;
@@ -65,7 +66,8 @@ final class StoreLink extends DialledLink {
   }
 
   /** Call {@link #flush} before the pages' arrays are used again. */
-  void queue(Stretch stretch, int bytes) {
+  void queue(Stretch stretch, int bytes, boolean presses) {
+    pressing |= presses;
     queued.add(stretch);
     queuedBytes += bytes;
     if (queuedBytes >= FRAME_BYTES) {
@@ -75,7 +77,10 @@ final class StoreLink extends DialledLink {
 
   void flush() {
     if (!queued.isEmpty()) {
-      link.send(new Message.Pages(queued, dispatcher.clock.wallMicros(), dispatcher.views.epoch()));
+      link.send(
+          new Message.Pages(
+              queued, dispatcher.clock.wallMicros(), dispatcher.views.epoch(), pressing));
+      pressing = false;
       queued = new ArrayList<>();
       queuedBytes = 0;
     }

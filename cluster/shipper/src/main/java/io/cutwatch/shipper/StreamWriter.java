@@ -24,6 +24,9 @@ final class StreamWriter {
   /** So that one stream's backlog cannot keep the thread from the others. */
   private static final int MAX_PAGES_PER_TICK = 8;
 
+  /** With this part of its share in memory, it does not wait for its turn to be acknowledged. */
+  private static final int PRESSING_PART = 8;
+
   final StreamId id;
   final List<Delivery> deliveries = new ArrayList<>(Placement.COPIES);
 
@@ -148,8 +151,13 @@ final class StreamWriter {
     }
   }
 
-  /** Has the links that are due send what they have not, for as long as they take it. */
-  void send(boolean lazyToo, long nowMillis) {
+  /**
+   * Has the links that are due send what they have not, for as long as they take it.
+   *
+   * @param awaited somebody waits for these pages to be confirmed
+   */
+  void send(boolean lazyToo, boolean awaited, long nowMillis) {
+    boolean pressing = awaited || keptBytes > shareBytes / PRESSING_PART;
     for (int i = 0; i < deliveries.size(); i++) {
       Delivery delivery = deliveries.get(i);
       delivery.sent = Math.max(delivery.sent, first);
@@ -167,7 +175,9 @@ final class StreamWriter {
           bytes += pages.get(to++).length();
         }
         delivery.link.queue(
-            new Stretch(id, confirmed, delivery.sent, List.copyOf(pages.subList(from, to))), bytes);
+            new Stretch(id, confirmed, delivery.sent, List.copyOf(pages.subList(from, to))),
+            bytes,
+            pressing);
         delivery.sent = first + to;
         delivery.awaited = delivery.sent;
       }

@@ -20,9 +20,6 @@ final class ShipperSession implements Link.Handler {
   private static final int MAX_OPEN_REQUESTS = 16;
   private static final int MAX_PROBLEM_CHARS = 500;
 
-  /** A busy shipper hears before the next tick, so that it need not keep much in memory. */
-  private static final int BYTES_PER_ACKNOWLEDGEMENT = 512 << 10;
-
   private final Store store;
   private final Link link;
   private final String host;
@@ -38,7 +35,7 @@ final class ShipperSession implements Link.Handler {
   private Message.SpoolUse use = new Message.SpoolUse(0, 0, 0, "", null);
   private @Nullable ClusterView shown;
   private Message.@Nullable Hints shownHints;
-  private long unacknowledgedBytes;
+  private boolean pressing;
   private int turnsWaited;
   private int openRequests;
 
@@ -79,9 +76,9 @@ final class ShipperSession implements Link.Handler {
         }
         stream.shippedAtMillis = store.clock.millis();
         streams.put(stream.id, stream);
-        unacknowledgedBytes += stretch.bytes();
       }
     }
+    pressing = pages.pressing();
     store.shippers.pagesCame();
   }
 
@@ -98,7 +95,7 @@ final class ShipperSession implements Link.Handler {
 
   /** With {@code watchful}, it tells at once of a stream for which the third store must step in. */
   void synced(boolean watchful) {
-    if (unacknowledgedBytes >= BYTES_PER_ACKNOWLEDGEMENT || (watchful && hasOverdueStream())) {
+    if (pressing || (watchful && hasOverdueStream())) {
       acknowledge();
     }
   }
@@ -160,7 +157,6 @@ final class ShipperSession implements Link.Handler {
 
   private void acknowledge() {
     if (!streams.isEmpty() && link.isWritable()) {
-      unacknowledgedBytes = 0;
       link.send(new Message.Positions(streams.values().stream().map(Stream::position).toList()));
       streams
           .values()

@@ -233,6 +233,19 @@ class StoreTest {
   }
 
   @Test
+  void aShipperThatPressesHearsAsSoonAsItsPagesAreSynced() {
+    var stream = new StreamId(RUN, 0, 5);
+    var stretch = new Stretch(stream, 0, 0, List.of(page(4, 0, 0, 1)));
+
+    shipper.received(new Message.Pages(List.of(stretch), 0, 0, true));
+    assertThat(shipperLink.sent(Message.Positions.class)).isEmpty();
+    node.work();
+
+    assertThat(shipperLink.sent(Message.Positions.class))
+        .containsExactly(new Message.Positions(List.of(new Message.Position(stream, 1, 0))));
+  }
+
+  @Test
   void aShipperHearsBeforeItsTurnOnlyIfTheOtherStoreIsLate() {
     for (int number = 0; number < 3; number++) {
       peerHolds(number);

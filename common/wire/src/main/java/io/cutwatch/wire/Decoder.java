@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Reads fields from untrusted bytes. Every failure is a {@link MalformedException}. */
@@ -85,10 +86,15 @@ public final class Decoder {
   }
 
   public <T> List<T> list(Supplier<T> item) {
+    return listOf(same -> item.get());
+  }
+
+  /** For the path of pages, since making a lambda that captures is slow in cold code. */
+  <T> List<T> listOf(Function<Decoder, T> item) {
     int count = upTo(Math.min(MAX_LIST_ITEMS, size - position));
     List<T> items = new ArrayList<>(count);
     for (int i = 0; i < count; i++) {
-      items.add(item.get());
+      items.add(item.apply(this));
     }
     return items;
   }

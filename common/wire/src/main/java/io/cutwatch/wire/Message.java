@@ -87,8 +87,14 @@ public sealed interface Message {
    *
    * @param sentMicros the shipper's wall time, which only times detections; 0 in an answer
    * @param epoch that of the sender's view
+   * @param pressing the shipper cannot go on until it hears of the sync, so it asks to at once
    */
-  record Pages(List<Stretch> stretches, long sentMicros, long epoch) implements Message {
+  record Pages(List<Stretch> stretches, long sentMicros, long epoch, boolean pressing)
+      implements Message {
+    public Pages(List<Stretch> stretches, long sentMicros, long epoch) {
+      this(stretches, sentMicros, epoch, false);
+    }
+
     public Pages(List<Stretch> stretches) {
       this(stretches, 0, 0);
     }

@@ -65,7 +65,8 @@ public final class MessageReader {
                   in.list(this::run),
                   in.list(this::host)));
       case RUNS -> new Message.Runs(in.list(this::run), in.flag());
-      case PAGES -> new Message.Pages(in.list(() -> Stretch.read(in)), in.signed(), in.length());
+      case PAGES ->
+          new Message.Pages(in.listOf(Stretch::read), in.signed(), in.length(), in.flag());
       case POSITIONS -> new Message.Positions(in.list(this::position));
       case FETCH_PAGES -> new Message.FetchPages(in.list(this::position));
       case HOLDINGS ->

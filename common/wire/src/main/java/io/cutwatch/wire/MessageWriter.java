@@ -78,7 +78,7 @@ public final class MessageWriter {
     for (int i = 0; i < pages.stretches().size(); i++) {
       pages.stretches().get(i).write(out);
     }
-    out.signed(pages.sentMicros()).number(pages.epoch());
+    out.signed(pages.sentMicros()).number(pages.epoch()).flag(pages.pressing());
   }
 
   private void position(Message.Position position) {

@@ -41,7 +41,7 @@ public record Stretch(StreamId stream, long confirmed, long first, List<Page> pa
   }
 
   public static Stretch read(Decoder in) {
-    return new Stretch(StreamId.read(in), in.length(), in.length(), in.list(() -> page(in)));
+    return new Stretch(StreamId.read(in), in.length(), in.length(), in.listOf(Stretch::page));
   }
 
   /** Passes over one, and copies no page. */

@@ -25,9 +25,6 @@ class OneBadNodeTest {
   /** The shipper takes a moment to turn to the third store. */
   private static final long TURNING_MILLIS = 800;
 
-  /** By seed, the further milliseconds that two stores take to pass its tiny pages. */
-  private static final Map<Long, Long> PACED_BY_THE_WINDOW = Map.of(2L, 100L, 41L, 200L);
-
   static Stream<Named<BiConsumer<World, SimulatedNode>>> faults() {
     return Stream.of(
         Named.of("power loss", (world, node) -> node.losePower()),
@@ -63,23 +60,23 @@ class OneBadNodeTest {
   @MethodSource("faults")
   void soTheyDoInCrampedWorldsOnceTheLogHasItsRealSize(BiConsumer<World, SimulatedNode> fault) {
     for (long seed : List.of(69, 80, 110)) {
-      assertNoLater(
-          seed,
-          fault,
-          tiny ->
-              new StoreLimits(
-                  tiny.blockBytes(),
-                  tiny.minLogBytes(),
-                  StoreLimits.DEFAULT.maxLogBytes(),
-                  tiny.maxUnsyncedBytes(),
-                  tiny.mergeWidth(),
-                  tiny.surplusMillis()));
+      assertNoLater(seed, fault, OneBadNodeTest::withRealLog);
     }
   }
 
+  private static StoreLimits withRealLog(StoreLimits tiny) {
+    return new StoreLimits(
+        tiny.blockBytes(),
+        tiny.minLogBytes(),
+        StoreLimits.DEFAULT.maxLogBytes(),
+        tiny.maxUnsyncedBytes(),
+        tiny.mergeWidth(),
+        tiny.surplusMillis());
+  }
+
   /**
-   * A shipper with pages of 8 or 16 bytes gets about one out at each tick of the stores, so a third
-   * store sets its pace too. It may take a little longer, but never stands still for the bad node.
+   * A shipper with pages of 8 or 16 bytes never stands still for the bad node. It takes no longer
+   * in all either, unless its many pages fill a cramped log, which then sets the pace as above.
    */
   @ParameterizedTest
   @MethodSource("faults")
@@ -90,11 +87,10 @@ class OneBadNodeTest {
         assertThat(longestPauseMillis(seed, fault))
             .as("the pause of seed %d, in simulated time", seed)
             .isLessThanOrEqualTo(longestPauseMillis(seed, none) + TURNING_MILLIS);
-        long healthyMillis = millisUntilAllIsReleased(seed, none, UnaryOperator.identity(), 0);
-        long paceMillis = PACED_BY_THE_WINDOW.getOrDefault(seed, 0L);
-        assertThat(millisUntilAllIsReleased(seed, fault, UnaryOperator.identity(), 0))
+        long healthyMillis = millisUntilAllIsReleased(seed, none, OneBadNodeTest::withRealLog, 0);
+        assertThat(millisUntilAllIsReleased(seed, fault, OneBadNodeTest::withRealLog, 0))
             .as("seed %d, in simulated time", seed)
-            .isLessThanOrEqualTo(healthyMillis + paceMillis + TURNING_MILLIS);
+            .isLessThanOrEqualTo(healthyMillis + TURNING_MILLIS);
       }
     }
   }
