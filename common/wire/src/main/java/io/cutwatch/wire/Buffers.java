@@ -13,6 +13,9 @@ final class Buffers {
   /** More than TLS needs for one record. */
   static final int RECORD_BYTES = 20 << 10;
 
+  /** What sockets are given. For any other buffer, the JDK would first look for one like it. */
+  final ByteBuffer direct = ByteBuffer.allocateDirect(SOCKET_BYTES);
+
   /** What has been read from a socket. */
   final ByteBuffer received = ByteBuffer.allocate(SOCKET_BYTES);
 

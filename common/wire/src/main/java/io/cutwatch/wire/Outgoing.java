@@ -11,15 +11,17 @@ final class Outgoing {
   private static final int FULL_BYTES = 256 << 10;
 
   private final WritableByteChannel socket;
+  private final ByteBuffer direct;
   private final Queue<ByteBuffer> queue = new ArrayDeque<>();
   private long queuedBytes;
   private boolean full;
 
-  Outgoing(WritableByteChannel socket) {
+  Outgoing(WritableByteChannel socket, Buffers buffers) {
     this.socket = socket;
+    direct = buffers.direct;
   }
 
-  /** Takes all remaining bytes. */
+  /** Takes all remaining bytes of an array's buffer. */
   void write(ByteBuffer bytes) throws IOException {
     if (!queue.isEmpty() || !writeSome(bytes)) {
       queuedBytes += bytes.remaining();
@@ -42,13 +44,18 @@ final class Outgoing {
     full &= queuedBytes >= FULL_BYTES / 2;
   }
 
-  /** Returns whether that was all. The JDK copies all that it is offered, so it gets parts. */
+  /** Returns whether that was all. */
   private boolean writeSome(ByteBuffer bytes) throws IOException {
-    int end = bytes.limit();
-    do {
-      socket.write(bytes.limit(Math.min(end, bytes.position() + Buffers.SOCKET_BYTES)));
-    } while (!bytes.hasRemaining() && bytes.position() < end);
-    return !bytes.limit(end).hasRemaining();
+    for (int at = bytes.position(); at < bytes.limit(); ) {
+      int count = Math.min(bytes.limit() - at, Buffers.SOCKET_BYTES);
+      direct.limit(count).position(0).put(0, bytes.array(), bytes.arrayOffset() + at, count);
+      at += socket.write(direct);
+      bytes.position(at);
+      if (direct.hasRemaining()) {
+        return false;
+      }
+    }
+    return true;
   }
 
   boolean isEmpty() {

@@ -102,7 +102,9 @@ final class TcpLink implements Link, EventLoop.User {
     try {
       channel.setOption(StandardSocketOptions.TCP_NODELAY, true);
       peer = peer == null ? channel.getRemoteAddress() : peer;
-      socket = new Socket(channel, shared.loop.watch(channel, this), new Outgoing(channel));
+      socket =
+          new Socket(
+              channel, shared.loop.watch(channel, this), new Outgoing(channel, shared.buffers));
     } catch (IOException e) {
       channel.close();
       throw e;
@@ -169,12 +171,13 @@ final class TcpLink implements Link, EventLoop.User {
     boolean more = true;
     for (int reads = 0; more && reads < READS_PER_TURN && wantsBytes(); reads++) {
       ByteBuffer received = emptyBuffer();
-      if (socket().channel.read(received) < 0) {
+      ByteBuffer direct = shared.buffers.direct.position(0).limit(received.remaining());
+      if (socket().channel.read(direct) < 0) {
         throw new EOFException();
       }
       liveness.heard(); // Part of a frame counts too.
-      more = !received.hasRemaining();
-      take(received.flip());
+      more = !direct.hasRemaining();
+      take(received.put(direct.flip()).flip());
     }
   }
 
