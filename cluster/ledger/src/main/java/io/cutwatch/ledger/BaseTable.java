@@ -1,6 +1,10 @@
 package io.cutwatch.ledger;
 
+import static io.cutwatch.ledger.Command.PutBasePiece.PIECE_BYTES;
+
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +29,12 @@ final class BaseTable {
   }
 
   void put(long run, long draft, long offset, byte[] bytes) {
-    table.putAll(List.of(Map.entry(key(run, BY_DRAFT, draft, offset), bytes)));
+    List<Map.Entry<byte[], byte[]>> pieces = new ArrayList<>();
+    for (int from = 0; from < bytes.length; from += PIECE_BYTES) {
+      byte[] piece = Arrays.copyOfRange(bytes, from, Math.min(bytes.length, from + PIECE_BYTES));
+      pieces.add(Map.entry(key(run, BY_DRAFT, draft, offset + from), piece));
+    }
+    table.putAll(pieces);
   }
 
   byte @Nullable [] get(long run, long draft, long offset) {

@@ -448,7 +448,10 @@ public sealed interface Command {
    * @param draft an id that the maker has drawn at random
    */
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
-  record PutBasePiece(String run, long draft, long offset, byte[] bytes) implements OfRetention {}
+  record PutBasePiece(String run, long draft, long offset, byte[] bytes) implements OfRetention {
+    /** The size of every piece of a base but its last. One command may bring several. */
+    public static final int PIECE_BYTES = 64 << 10;
+  }
 
   /**
    * Refused unless {@code parent} is still {@link Retention#startFor} the watches that it covers.

@@ -40,6 +40,20 @@ class RetentionRulesTest {
   }
 
   @Test
+  void aCommandWithSeveralPiecesStoresEachByItself() {
+    int piece = Command.PutBasePiece.PIECE_BYTES;
+    byte[] bytes = new byte[2 * piece + 1];
+    bytes[piece] = 1;
+    bytes[2 * piece] = 2;
+
+    apply(new Command.PutBasePiece(RUN, 11, 0, bytes));
+    apply(new Command.CommitBase(RUN, 11, 0, 1, 5, List.of()));
+
+    assertThat(ledger.basePiece(RUN, 1, piece)).hasSize(piece).startsWith(1);
+    assertThat(ledger.basePiece(RUN, 1, 2L * piece)).containsExactly(2);
+  }
+
+  @Test
   void aDroppedBasesBytesStayForAsLongAsAKeptOneRefersToThem() {
     assertThat(makeBase(11, 0, 1)).isEmpty();
     assertThat(makeBase(12, 1, 1, 1L)).isEmpty();

@@ -1,5 +1,7 @@
 package io.cutwatch.node.histories;
 
+import static io.cutwatch.ledger.Command.PutBasePiece.PIECE_BYTES;
+
 import io.cutwatch.checker.base.Base;
 import io.cutwatch.checker.base.BaseBytes;
 import io.cutwatch.ledger.LedgerView;
@@ -11,9 +13,6 @@ import java.io.UncheckedIOException;
 
 /** Reads a run's bases from the ledger. */
 public final class Bases {
-  /** The size of every piece of a base but its last. It is part of the stored format. */
-  public static final int PIECE_BYTES = 64 << 10;
-
   private Bases() {}
 
   /** The base before which the run's history has been trimmed by now. */

@@ -2,7 +2,6 @@ package io.cutwatch.node.retention;
 
 import io.cutwatch.ledger.Command;
 import io.cutwatch.ledger.Ledger;
-import io.cutwatch.node.histories.Bases;
 import io.cutwatch.node.waiting.Threads;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -11,14 +10,18 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 
-/** Puts a base into the ledger a piece at a time, so that detections get in between. */
+/** Puts a base into the ledger a few pieces at a time, so that detections get in between. */
 final class Draft {
   private static final Duration PATIENCE = Duration.ofSeconds(10);
+
+  /** A commit costs the cluster as much as about two pieces, however little it has. */
+  private static final int PIECES_PER_COMMIT = 6;
 
   private final Ledger ledger;
   private final String run;
   private final long id = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
-  private final ByteBuffer piece = ByteBuffer.allocate(Bases.PIECE_BYTES);
+  private final ByteBuffer piece =
+      ByteBuffer.allocate(PIECES_PER_COMMIT * Command.PutBasePiece.PIECE_BYTES);
   private long offset;
 
   Draft(Ledger ledger, String run) {

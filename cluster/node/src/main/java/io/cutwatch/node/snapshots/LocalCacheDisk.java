@@ -17,7 +17,32 @@ import java.util.List;
 
 /** The machine's own files. Pages leave the ledger its {@link Headroom}. */
 final class LocalCacheDisk implements CacheDisk {
-  private record Channel(Path directory, FileChannel channel) implements OpenFile {
+  /** No disk takes so much between two looks at its free space. */
+  private static final long AMPLE_BYTES = 2L << 30;
+
+  private static final long LOOK_NANOS = 100_000_000;
+
+  private static final class Channel implements OpenFile {
+    private final Path directory;
+    private final FileChannel channel;
+    private volatile long lookedNanos = System.nanoTime() - LOOK_NANOS;
+    private volatile boolean ample;
+
+    Channel(Path directory, FileChannel channel) {
+      this.directory = directory;
+      this.channel = channel;
+    }
+
+    /** Asking for each page took a third as long as writing it. */
+    private boolean hasAmpleRoom() {
+      long nowNanos = System.nanoTime();
+      if (nowNanos - lookedNanos >= LOOK_NANOS) {
+        ample = directory.toFile().getUsableSpace() >= AMPLE_BYTES;
+        lookedNanos = nowNanos;
+      }
+      return ample;
+    }
+
     @Override
     public void read(long position, ByteBuffer into) throws IOException {
       long start = position - into.position();
@@ -31,7 +56,9 @@ final class LocalCacheDisk implements CacheDisk {
     @Override
     public void write(long position, ByteBuffer from) throws IOException {
       long start = position - from.position();
-      Headroom.requireForChecking(directory, channel, start + from.limit());
+      if (!hasAmpleRoom()) {
+        Headroom.requireForChecking(directory, channel, start + from.limit());
+      }
       while (from.hasRemaining()) {
         channel.write(from, start + from.position());
       }
