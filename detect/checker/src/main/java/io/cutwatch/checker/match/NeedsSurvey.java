@@ -141,16 +141,14 @@ public final class NeedsSurvey {
   }
 
   private void conclude(WatchChecker watch, TrimBounds bounds) {
-    through.replaceAll((history, time) -> Math.min(time, sparedBy(watch, bounds, history)));
+    for (Timeline process : bounds.kept()) {
+      // No watch needs what is in its base's cut, even if its cursors have yet to leave that.
+      long spared = Math.max(watch.origin().floor(process), bounds.through(process));
+      through.computeIfPresent(process.history(), (history, time) -> Math.min(time, spared));
+    }
     if (bounds.oldestHold() != null) {
       holds.add(bounds.oldestHold());
     }
-  }
-
-  /** No watch needs what is in its base's cut, even if its cursors have yet to leave that. */
-  private long sparedBy(WatchChecker watch, TrimBounds bounds, long history) {
-    Timeline timeline = run.timeline(history);
-    return Math.max(watch.origin().floor(timeline), bounds.through(timeline));
   }
 
   private Set<Long> ended() {

@@ -7,6 +7,7 @@ import io.cutwatch.checker.match.changes.Change;
 import io.cutwatch.checker.match.elimination.Share;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -22,6 +23,9 @@ public final class Balance {
   /** For each interest, its falls and then its raises. */
   private long[] taken;
 
+  private final long[] decoded;
+  private long decodedVersion = -1;
+
   /** Until then, the index may have counted changes that were trimmed before the matcher began. */
   private boolean isOpened;
 
@@ -30,6 +34,7 @@ public final class Balance {
     this.share = share;
     interests = all.stream().filter(Interest::coversEveryKey).toArray(Interest[]::new);
     taken = new long[2 * interests.length];
+    decoded = new long[taken.length];
     isOpened = !run.trimming().hasMoved();
   }
 
@@ -50,7 +55,7 @@ public final class Balance {
     Balance any = parts.get(0);
     boolean lacks = false;
     for (int account = 0; account < any.taken.length; account++) {
-      long missing = any.due(any.interests[account / 2], account % 2 == 1, parts.size());
+      long missing = any.due(account, parts.size());
       for (Balance part : parts) {
         missing -= part.taken[account];
       }
@@ -61,16 +66,28 @@ public final class Balance {
     return lacks;
   }
 
-  private long due(Interest interest, boolean raised, int parts) {
-    boolean isDivided = share.divides(interest.flag());
+  private long due(int account, int parts) {
+    boolean isDivided = share.divides(interests[account / 2].flag());
     if (isDivided && !share.isWhole()) {
       return 0;
     }
+    return decoded()[account] * (isDivided ? 1 : parts);
+  }
+
+  /** Like {@link #taken}. Each member of a pool asks for it. */
+  private long[] decoded() {
+    if (decodedVersion != run.version()) {
+      decodedVersion = run.version();
+      Arrays.setAll(decoded, account -> decoded(interests[account / 2], account % 2 == 1));
+    }
+    return decoded;
+  }
+
+  private long decoded(Interest interest, boolean raised) {
     return run.opened().stream()
-            .filter(process -> interest.covers(process) && isAccountable(process, raised))
-            .mapToLong(process -> process.changeCount(interest.flag(), raised))
-            .sum()
-        * (isDivided ? 1 : parts);
+        .filter(process -> interest.covers(process) && isAccountable(process, raised))
+        .mapToLong(process -> process.changeCount(interest.flag(), raised))
+        .sum();
   }
 
   /** A history that is cut short is a gap already, and a matcher begins at a first raise. */

@@ -46,6 +46,7 @@ public final class TrimBounds {
   private final String watch;
   private final long goneAfterMicros;
   private final long[] through;
+  private final BitSet kept = new BitSet();
   private final BitSet leftOut = new BitSet();
   private Needs.@Nullable Hold oldest;
 
@@ -234,6 +235,7 @@ public final class TrimBounds {
       return;
     }
     through[process.number()] = time;
+    kept.set(process.number());
     long wall = process.wallAt(Math.max(time, origin.floor(process)) + 1);
     // The little that an ended process has left is not worth a mention.
     if (wall != HistoryFormat.NO_WALL
@@ -241,6 +243,11 @@ public final class TrimBounds {
         && (oldest == null || wall < oldest.sinceMicros())) {
       oldest = new Needs.Hold("watch " + watch + ": " + reason.get(), wall);
     }
+  }
+
+  /** The processes of which the watch needs anything that has been read. */
+  public List<Timeline> kept() {
+    return kept.stream().mapToObj(run::numbered).toList();
   }
 
   public long through(Timeline process) {
