@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
 /** This node's own answers. */
 public final class LocalPeer implements Peer {
   private final DiskForecast disk = new DiskForecast();
+  private final CoreMeter cores = new CoreMeter();
   private final DiskUse data;
   private final Histories histories;
   private final LedgerView ledger;
@@ -62,9 +63,10 @@ public final class LocalPeer implements Peer {
     this.quorum = quorum;
   }
 
-  /** Call it every few seconds, for the forecast of when the disk will be full. */
-  public void readDisk(long nowNanos) {
+  /** Call it every second or so, to measure the use of its disk and its cores. */
+  public void readMeters(long nowNanos) {
     disk.freeIs(data.freeBytes(), nowNanos);
+    cores.readIfDue(nowNanos);
   }
 
   @Override
@@ -80,7 +82,8 @@ public final class LocalPeer implements Peer {
         new NodeHealth.Store(
             store.diskBytes(), missing.knownToStore(), unfillable, store.problem()),
         checkers.health(),
-        snapshots.kept());
+        snapshots.kept(),
+        cores.latest());
   }
 
   @Override

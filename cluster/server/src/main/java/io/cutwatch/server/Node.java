@@ -278,7 +278,7 @@ public final class Node implements AutoCloseable {
 
   private void round() {
     store.failIfStopped();
-    local.readDisk(System.nanoTime());
+    local.readMeters(System.nanoTime());
     try {
       if (!entered) {
         membership.enter();

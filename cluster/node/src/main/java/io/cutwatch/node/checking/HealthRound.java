@@ -72,6 +72,25 @@ public final class HealthRound {
         .count();
   }
 
+  /** Whether two of these nodes check the job, and are behind for no other reason than its work. */
+  boolean areRacersOverloaded(Job job, List<Address> nodes) {
+    Collection<NodeHealth.Checking> all = checkers(job, nodes).values();
+    return all.size() == JobPlacement.RACERS
+        && all.stream().allMatch(checking -> checking.behind() && checking.problem() == null);
+  }
+
+  /** The most cores that one of these nodes has for the job. */
+  double mostCores(Job job, List<Address> nodes) {
+    return checkers(job, nodes).keySet().stream()
+        .mapToDouble(node -> coresOf(node).available())
+        .reduce(0, Math::max);
+  }
+
+  NodeHealth.Cores coresOf(Address node) {
+    NodeHealth health = of(node);
+    return health == null ? NodeHealth.Cores.UNKNOWN : health.cores();
+  }
+
   private void hear(List<Address> nodes) {
     expect(nodes);
     expected.removeAll(asked);

@@ -27,8 +27,8 @@ final class Overloads {
   /** A backlog that falls by one part in so many in a period is gone within two minutes. */
   private static final int RECOVERY_PERIODS = 30;
 
-  /** Below this the checker mostly indexes, or waits for history or the ledger. */
-  private static final int LEAST_MATCHING_PERCENT = 25;
+  /** Below this, even two shares would be under a quarter faster, and each reads the whole run. */
+  private static final int LEAST_MATCHING_PERCENT = 40;
 
   private record Trend(long sinceNanos, long backlogBytes, int badPeriods) {}
 

@@ -27,6 +27,7 @@ final class PaceMeter {
   private final Job job;
   private final LongSupplier nanoTime;
   private volatile NodeHealth.Pace latest = NodeHealth.Pace.UNKNOWN;
+  private final LongAdder storeReadNanos = new LongAdder();
   private long periodStartNanos;
   private long matchingNanos;
   private boolean wasLevel;
@@ -34,7 +35,6 @@ final class PaceMeter {
 
   // These are only logged.
   private final LongAdder storeReads = new LongAdder();
-  private final LongAdder storeReadNanos = new LongAdder();
   private long steps;
   private long steppingNanos;
   private long longestStepNanos;
@@ -67,8 +67,11 @@ final class PaceMeter {
       @Override
       public void runShards(List<? extends Runnable> tasks) {
         long startNanos = nanoTime.getAsLong();
+        long readBeforeNanos = storeReadNanos.sum();
         runner.runShards(tasks);
-        matchingNanos += nanoTime.getAsLong() - startNanos;
+        // More shares would only wait for the same stores.
+        long readingNanos = storeReadNanos.sum() - readBeforeNanos;
+        matchingNanos += Math.max(0, nanoTime.getAsLong() - startNanos - readingNanos);
       }
     };
   }

@@ -41,6 +41,9 @@ public final class Spreader {
   /** A node whose other runs take more of its time is not idle. */
   private static final int IDLE_PERCENT = 25;
 
+  /** An heir reads the whole run too, so its node needs this part of the donor's cores. */
+  private static final double LEAST_OF_DONORS_CORES = 0.5;
+
   /** An heir is level for a moment as it opens, before its node has mirrored the run. */
   private static final long PROBATION_NANOS = Duration.ofSeconds(2).toNanos();
 
@@ -215,7 +218,9 @@ public final class Spreader {
 
     private List<Address> idleNodes(Job job) {
       Set<String> leaving = ledger.view().leaving();
+      double leastCores = LEAST_OF_DONORS_CORES * round.mostCores(job, plan.ranking(job));
       return plan.ranking(job).stream()
+          .filter(node -> round.coresOf(node).available() >= leastCores)
           .filter(node -> !taken.contains(node) && !leaving.contains(node.toString()))
           .filter(node -> isIdle(round.of(node), job))
           .toList();

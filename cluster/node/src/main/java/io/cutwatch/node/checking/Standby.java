@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
@@ -32,6 +33,12 @@ public final class Standby {
 
   /** Racers in cold JVMs start slowly, and a newcomer would be no faster. */
   private static final long STEP_IN_FOR_LAG_NANOS = Duration.ofSeconds(15).toNanos();
+
+  /** A third checker has the same work and a later start, so it needs so many times the cores. */
+  private static final double CORES_TO_OVERTAKE = 1.4;
+
+  /** Longer than a reading of the cores takes. */
+  private static final long STEP_IN_FOR_CORES_NANOS = Duration.ofSeconds(3).toNanos();
 
   /** Stepping in again would mean catching up again. */
   private static final long STEP_OUT_NANOS = Duration.ofSeconds(15).toNanos();
@@ -197,10 +204,17 @@ public final class Standby {
       states = round.states(job, ahead);
     }
     boolean goesOn = states.contains(NodeState.KEEPING_UP) || states.contains(NodeState.BEHIND);
-    boolean needed =
-        JobPlacement.mustCheck(run.spread(), states) && !(goesOn && isBehindWithOwn(run, round));
+    boolean needed = JobPlacement.mustCheck(run.spread(), states);
     int up = states.size() - Collections.frequency(states, NodeState.DOWN);
     long stepInNanos = up < JobPlacement.RACERS ? STEP_IN_NANOS : STEP_IN_FOR_LAG_NANOS;
+    if (round.areRacersOverloaded(job, ahead.subList(0, states.size()))) {
+      needed =
+          last.role() == Role.WATCHING
+              ? isFirstToOvertake(job, ahead, round)
+              : !isOvertaken(job, ahead, round);
+      stepInNanos = STEP_IN_FOR_CORES_NANOS;
+    }
+    needed = needed && !(goesOn && isBehindWithOwn(run, round));
     if (kept.containsKey(job) && ahead.stream().allMatch(node -> round.of(node) == null)) {
       stepInNanos = 0;
     }
@@ -227,6 +241,12 @@ public final class Standby {
               HAND_OVER_NANOS,
               nowNanos);
     };
+  }
+
+  private boolean isFirstToOvertake(Job job, List<Address> ahead, HealthRound round) {
+    double leastCores = CORES_TO_OVERTAKE * round.mostCores(job, ahead);
+    Predicate<Address> could = node -> round.coresOf(node).idle() > leastCores;
+    return ahead.size() < MAX_ASKED && could.test(self) && ahead.stream().noneMatch(could);
   }
 
   /** Such a racer would be lost along with its lender, which may even be this node. */

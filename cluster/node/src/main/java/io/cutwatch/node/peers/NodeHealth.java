@@ -12,7 +12,8 @@ public record NodeHealth(
     long heapUsedBytes,
     Store store,
     List<Checking> checkers,
-    List<Kept> kept) {
+    List<Kept> kept,
+    Cores cores) {
 
   /**
    * The node's part in the ledger.
@@ -36,12 +37,27 @@ public record NodeHealth(
    * How a checker is getting on.
    *
    * @param lagBytes the history that it has yet to go through, as of about a second ago
-   * @param matchingPercent how much of the time it lately spent on work that shares divide
+   * @param matchingPercent how much of the time it lately spent on work that shares divide, less
+   *     its waits for the stores
    * @param saved it has a snapshot of its own, and so depends on no other node's
    * @param holdup null unless it has been behind for some seconds
    */
   public record Pace(long lagBytes, int matchingPercent, boolean saved, @Nullable Holdup holdup) {
     public static final Pace UNKNOWN = new Pace(Long.MAX_VALUE, 0, false, null);
+  }
+
+  /**
+   * How many cores it has lately had.
+   *
+   * @param own those that it used
+   * @param idle those that it could have used too
+   */
+  public record Cores(double own, double idle) {
+    public static final Cores UNKNOWN = new Cores(0, 0);
+
+    public double available() {
+      return own + idle;
+    }
   }
 
   /** A snapshot that it keeps of a job that others do, and how long ago that was stored here. */

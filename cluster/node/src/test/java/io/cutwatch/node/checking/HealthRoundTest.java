@@ -30,7 +30,8 @@ class HealthRoundTest {
     var checking =
         new NodeHealth.Checking(
             JOB, true, false, "some problem", failures, NodeHealth.Pace.UNKNOWN);
-    return new NodeHealth(well.quorum(), 0, 0, well.store(), List.of(checking), List.of());
+    return new NodeHealth(
+        well.quorum(), 0, 0, well.store(), List.of(checking), List.of(), NodeHealth.Cores.UNKNOWN);
   }
 
   private static NodeHealth lackingCopies(boolean unfillable) {
@@ -40,6 +41,7 @@ class HealthRoundTest {
         0,
         new NodeHealth.Store(0, 40, unfillable, null),
         List.of(new NodeHealth.Checking(JOB, false, false, null, 0, NodeHealth.Pace.UNKNOWN)),
-        List.of());
+        List.of(),
+        NodeHealth.Cores.UNKNOWN);
   }
 }

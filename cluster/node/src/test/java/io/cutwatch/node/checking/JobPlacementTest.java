@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
+import java.util.function.ToDoubleFunction;
 import java.util.function.ToLongBiFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -29,6 +30,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The nodes' decisions, on a made-up clock and made-up health. */
 class JobPlacementTest {
@@ -46,6 +48,7 @@ class JobPlacementTest {
   private BiPredicate<Address, Job> troubled = (node, job) -> false;
   private ToLongBiFunction<Address, Job> lag = (node, job) -> 1;
   private Predicate<Address> awaitsHost = node -> false;
+  private ToDoubleFunction<Address> cores = node -> 4;
   private int matchingPercent;
   private final Map<Address, Spreader> spreaders = new HashMap<>();
   private List<Address> ranked;
@@ -124,9 +127,51 @@ class JobPlacementTest {
   }
 
   @Test
-  void aRunTooHeavyForAnyNodeIsNotTakenUpByAll() {
+  void aRunTooHeavyForAnyNodeGetsNoThirdChecker() {
     behind = (node, job) -> true;
+
+    assertThat(checkersAfter(60)).containsExactly(0, 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aShareWhoseRacersHaveHalfTheirCoresGetsAThirdCheckerUntilTheyAreLevel(int spread) {
+    raise(spread);
+    Job share = plan().split().jobs().get(0);
+    List<Address> racers = plan().racers(share);
+    cores = node -> racers.contains(node) ? 2 : 4;
+    behind = (node, job) -> racers.contains(node);
+    assertThat(checkersAfter(8, share)).hasSize(3);
+    assertThat(checkersAfter(60, share)).hasSize(3);
+    assertThat(members).allMatch(node -> jobs(node).size() <= 1);
+
+    behind = (node, job) -> false;
+    assertThat(checkersAfter(60, share)).containsExactly(0, 1);
+  }
+
+  @Test
+  void aThirdCheckerThatIsNoFurtherThanOverloadedRacersStepsOut() {
+    down.add(ranked.get(0));
+    assertThat(checkersAfter(2)).containsExactly(0, 1, 2);
+
+    down.clear();
+    behind = (node, job) -> true;
+    lag = (node, job) -> node.equals(ranked.get(2)) ? 1 : 2;
     assertThat(checkersAfter(60)).containsExactly(0, 1, 2);
+    lag = (node, job) -> 2;
+    assertThat(checkersAfter(60)).containsExactly(0, 1);
+  }
+
+  @Test
+  void aRunIsNotSplitOntoNodesWhoseMachinesAreFull() {
+    overload((node, job) -> nowNanos);
+    cores = node -> 0;
+    assertThat(checkersAfter(60)).containsExactly(0, 1);
+    assertThat(run().spread().size()).isOne();
+
+    cores = node -> 4;
+    pass(1);
+    assertThat(run().spread().size()).isEqualTo(2);
   }
 
   @Test
@@ -319,6 +364,8 @@ class JobPlacementTest {
   void aSplitIsEvenThoughTheOverloadHoldsUpAnotherRunOnItsThirdChecker() {
     join(1);
     behind = (node, job) -> true;
+    cores = node -> plan().racers(WHOLE).contains(node) ? 2 : 4;
+    lag = (node, job) -> plan().racers(WHOLE).contains(node) ? 2 : 1;
     assertThat(checkersAfter(60)).containsExactly(0, 1, 2);
     withAnotherRun.add(plan().ranking(WHOLE).get(2));
     overload((node, job) -> nowNanos);
@@ -494,6 +541,7 @@ class JobPlacementTest {
   }
 
   private NodeHealth health(Address node) {
+    double own = jobs(node).isEmpty() ? 0.2 : 1.8;
     return new NodeHealth(
         new NodeHealth.Quorum(true, false, true, 3, ""),
         0,
@@ -516,6 +564,7 @@ class JobPlacementTest {
                             true,
                             awaitsHost.test(node) ? LATE_HOST : null)))
             .toList(),
-        List.of());
+        List.of(),
+        new NodeHealth.Cores(own, Math.max(0, cores.applyAsDouble(node) - own)));
   }
 }

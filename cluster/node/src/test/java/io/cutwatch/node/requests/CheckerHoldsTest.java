@@ -89,6 +89,7 @@ class CheckerHoldsTest {
         0,
         new NodeHealth.Store(0, 0, false, null),
         List.of(checking),
-        List.of());
+        List.of(),
+        NodeHealth.Cores.UNKNOWN);
   }
 }

@@ -70,7 +70,10 @@ class PlacementSurveyTest {
     ledger.submit(new Command.PutMember(new Member(node.toString(), zone))).join();
     var quorum = new NodeHealth.Quorum(true, false, true, 3, "");
     var store = new NodeHealth.Store(0, 0, false, null);
-    health.put(node, new NodeHealth(quorum, 0, 0, store, List.of(checkers), List.of()));
+    health.put(
+        node,
+        new NodeHealth(
+            quorum, 0, 0, store, List.of(checkers), List.of(), NodeHealth.Cores.UNKNOWN));
     return node;
   }
 }

@@ -206,7 +206,9 @@ class EvidenceTakerTest {
     commit(new Command.CommitBase("r", 1, 0, 1, 2, List.of()));
     var store = new NodeHealth.Store(0, 0, false, problem);
     answers.put(
-        "health", new NodeHealth(null, freeMebibytes << 20, 0, store, List.of(), List.of()));
+        "health",
+        new NodeHealth(
+            null, freeMebibytes << 20, 0, store, List.of(), List.of(), NodeHealth.Cores.UNKNOWN));
     answers.put(
         "inventory",
         new Peer.Inventory(List.of(), null, 0, List.of(), Set.of(), Set.of(), 0, fullSeconds, ""));

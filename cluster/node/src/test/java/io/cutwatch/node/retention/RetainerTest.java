@@ -39,7 +39,8 @@ class RetainerTest {
   private long wallMicros = MADE_MICROS;
   private long nanos;
   private int tries;
-  private NodeHealth health = new NodeHealth(null, 0, 0, null, List.of(), List.of());
+  private NodeHealth health =
+      new NodeHealth(null, 0, 0, null, List.of(), List.of(), NodeHealth.Cores.UNKNOWN);
 
   @BeforeEach
   void startRun() {
@@ -162,7 +163,8 @@ class RetainerTest {
             0,
             new NodeHealth.Store(20L << 30, 0, false, null),
             List.of(checking),
-            List.of());
+            List.of(),
+            NodeHealth.Cores.UNKNOWN);
 
     int seconds = 0;
     for (retainer.step(nanos); tries == 0 && seconds < 1_000; retainer.step(nanos)) {
