@@ -101,6 +101,7 @@ snapshots and the transfer of a snapshot. The last column names any later decisi
 | | [simulating-leaves](simulating-leaves.md), [trying-leaves](trying-leaves.md) | the invariant on confirmed bytes, and what it and real nodes found | |
 | | [layout](layout.md) | which folder may use which | |
 | | [cost-of-the-fixes](cost-of-the-fixes.md) | what the fixes since 0.4.0 cost the standard load | |
+| | [quick-ci](quick-ci.md) | one build, then all test classes from one queue | |
 | | [replay-after-the-fixes](replay-after-the-fixes.md) | every known case, and a part of the audit, played again | |
 | | [cost-of-the-rules](cost-of-the-rules.md) | what recorded lengths, doubts and clock checks cost the standard load | |
 | | [borrowers](borrowers.md) | delays as nodes are replaced, a zone is lost or a run is split | |

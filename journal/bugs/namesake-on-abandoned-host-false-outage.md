@@ -14,6 +14,6 @@ The tester of the core, a model, showed a twin on real programs. `db` led on the
 
 **Cost.** After `abandon --host`, a `FOR` watch with a part of only `NOT` terms gives gaps for later matches, unless it has `WHILE ALIVE`. A run with and a run without the namesake leave the same records. Roll calls are held only while a watch waits for one, so a host that answered none puts the whole run in doubt. So do spools that were lost unlisted, and histories past the run's limit.
 
-**Tests.** `OutagesTest.soDoesOneOnWhichANamesakeOfALivingProcessMayHaveLed` and the five after it, and `ClockRulesTest.theLossOfAHostHasItsLastAnswer`. `anAbandonedHostHidesNoMatchOfLivingProcesses` expected a detection from the first one's scene, against [the rule for names](../../docs/watches.md#outages). `anAbandonedHostHidesNoOutageFromBeforeItsLastAnswer` replaces it. `DamageTest` abandons hosts that answered no roll call, so it no longer demands an outage beside one. Nor do `RecoveryTest` in a live run and `DoubtsTest.norDoesLostHistory`, which failed for that reason at seeds 9000000000121 and 691. So all three are weaker than they were, and no property gives a lost host a last answer.
+**Tests.** `OutagesTest.soDoesOneOnWhichANamesakeOfALivingProcessMayHaveLed` and the five after it, and `ClockRulesTest.theLossOfAHostHasItsLastAnswer`. `anAbandonedHostHidesNoMatchOfLivingProcesses` expected a detection from the first one's scene, against [the rule for names](../../docs/watches.md#outages). `anAbandonedHostHidesNoOutageFromBeforeItsLastAnswer` replaces it. `DamageTest` abandons hosts that answered no roll call, so it no longer demands an outage beside one. Nor do `RecoveryTest` in a live run and `DoubtsTest.norDoesLostHistory`, which failed for that reason at seeds 9000000000121 and 691. So all three were weaker, until [each such seed was also played with a last answer](../quick-ci.md#checks-that-had-been-weakened).
 
 **Open, and made wider by this fix.** Its tester, a model, showed that such a gap holds back a retention. The other terms' intervals are kept for as long as the outage lasts, because `Elimination` drops only a closed head. Before, that needed a process that had restarted. The fix stays, since a false alarm is worse. `AbandonedHolderTest.norOnceAnAbandonedHostHasMadeItAGap` is expected to fail.

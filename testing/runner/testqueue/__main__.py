@@ -19,6 +19,7 @@ EVERYTHING = [
     "-Dsimulation.seeds=2000",
     "-Dtest.excluded=none",
 ]
+CHANGED_SECONDS = 180
 
 
 def parse() -> argparse.Namespace:
@@ -38,9 +39,12 @@ def parse() -> argparse.Namespace:
 def find_tests(arguments: argparse.Namespace, cores: int, out: Path) -> list[plans.TestClass]:
     options = EVERYTHING if arguments.all else ["-Dtest.excluded=root"] if arguments.names or arguments.changed else []
     options = options + [f"-D{each}" for each in arguments.properties]
-    classes = plans.build(selection.modules_named(arguments.names), options, arguments.clean, arguments.offline, out)
+    deadline = time.monotonic() + CHANGED_SECONDS
+    files = selection.changed_files(arguments.changed) if arguments.changed else []
+    modules = selection.modules_to_build(files) if arguments.changed else selection.modules_named(arguments.names)
+    classes = plans.build(modules, options, arguments.clean, arguments.offline, out)
     if arguments.changed:
-        return selection.nearest(classes, selection.changed_files(arguments.changed), costs.load(), cores)
+        return selection.nearest(classes, files, costs.load(), cores, deadline - time.monotonic())
     return selection.named(classes, arguments.names) if arguments.names else classes
 
 
@@ -60,12 +64,12 @@ def run(arguments: argparse.Namespace, out: Path) -> Report:
     print(f"{methods} test methods of {len(classes)} classes, in {len(queue)} jobs on {len(cores)} cores.")
 
     rerun = ["testing/run", *(["--all"] * arguments.all), *(f"-D{each}" for each in arguments.properties)]
-    report = Report(" ".join(rerun), tools_required=arguments.all)
-    for ending in scheduler.run(queue, cores):
+    report = Report(" ".join(rerun), tools_required=arguments.all, show=print)
+    for ending in scheduler.run(queue, cores, report.follow):
         job, now = ending.job, time.monotonic() - start
-        failures = report.add(ending)
+        verdict = "ok" if report.add(ending) else "FAILED"
         taken = f"{ending.seconds:5.0f} s, {ending.cpu_seconds:5.0f} s of CPU on {min(job.cores, len(cores)) or 'idle'}"
-        print(f"{clock(now):>6} {'FAILED' if failures else 'ok':6} {taken} cores  {job.name}", *failures, sep="\n")
+        print(f"{clock(now):>6} {verdict:6} {taken} cores  {job.name}")
         stage = "the tests" if job.classes and job.cores else job.name
         stages[stage] = now, stages.get(stage, (0, 0))[1] + ending.cpu_seconds
 
@@ -86,7 +90,7 @@ def main() -> int:
     signal.signal(signal.SIGTERM, lambda number, _: sys.exit(128 + number))
     out = Path(tempfile.mkdtemp(prefix="cutwatch-tests-"))
     report = run(arguments, out)
-    print("", *report.failures, sep="\n")
+    print("", *report.failures[:3], *(f"FAILED {each.title}: {each.rerun}" for each in report.failures[3:]), sep="\n")
     if not report.failures:
         # Not there from the start, since --clean empties target.
         shutil.rmtree(plans.ROOT / "target/tests", ignore_errors=True)

@@ -18,7 +18,7 @@ PART_SECONDS = 90
 MOST_CORES = 4
 
 
-@dataclass
+@dataclass(eq=False)
 class Job:
     name: str
     seconds: float  # expected

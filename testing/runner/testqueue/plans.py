@@ -11,6 +11,7 @@ from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[3]
 RUNNER = ROOT / "testing/runner"
+ARCHIVE = "command/archive"
 PLANS_VARIABLE = "CUTWATCH_TEST_PLANS"
 
 
@@ -72,6 +73,8 @@ def build(modules: list[str], options: list[str], clean: bool, offline: bool, ou
     # A copy, since the build below, or a later one, may compile the runner again.
     subprocess.run(["cp", "-R", RUNNER / "target/classes", out / "runner"], check=True)
     chosen = ["-pl", ",".join(modules), "-am"] if modules else []
+    if modules and ARCHIVE not in modules:
+        chosen += ["-Dmaven.javadoc.skip", "-Dmaven.source.skip"]
     planning = ["-DforkCount=1", f"-Dmaven.test.additionalClasspath={out / 'runner'}"]
     maven([*common, "-T", "1C", *chosen, *planning, *options, "verify"], {PLANS_VARIABLE: str(plans)}, out)
     return read(plans)

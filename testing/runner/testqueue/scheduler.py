@@ -5,7 +5,7 @@ import os
 import signal
 import subprocess
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 
 from .jobs import Job
@@ -82,7 +82,7 @@ class Running:
             os.killpg(self.process.pid, number)
 
 
-def run(jobs: list[Job], cores: list[int]) -> Iterator[Ending]:
+def run(jobs: list[Job], cores: list[int], follow: Callable[[Job], None]) -> Iterator[Ending]:
     # Only root may make a network. Without one, two tests can pick the same free port.
     network = OWN_NETWORK if subprocess.call([*OWN_NETWORK, "true"], stderr=subprocess.DEVNULL) == 0 else []
     waiting = sorted((job for job in jobs if job.cores), key=lambda job: -job.seconds)
@@ -95,12 +95,14 @@ def run(jobs: list[Job], cores: list[int]) -> Iterator[Ending]:
                 # Scripts download things.
                 running.append(Running(job, free[: job.cores], network if job.classes else []))
                 del free[: job.cores]
-            time.sleep(0.05)
+            time.sleep(0.1)
             for each in list(running):
                 if ending := each.poll():
                     running.remove(each)
                     free += each.cores if each.job.cores else []
                     yield ending
+                else:
+                    follow(each.job)
     finally:
         for each in running:
             each.send(signal.SIGKILL)

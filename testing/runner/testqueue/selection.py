@@ -7,21 +7,24 @@ from pathlib import Path
 
 from .costs import Cost
 from .jobs import SEEDED_MODULE, cores_for
-from .plans import ROOT, TestClass, all_modules
+from .plans import ARCHIVE, ROOT, TestClass, all_modules
 from .report import method_of
 
-# With the build, that stays under three minutes.
-CHANGED_SECONDS = 110
+# Costs are estimates, and cores stand idle at the end.
+USABLE_SHARE = 0.7
 # A new class, or the quick tests of a seeded one.
 UNRECORDED = Cost(12, 1)
+TESTED_BY = {"clients/python": "clients/probe", "clients/go": "clients/probe", "deploy": "command/cli"}
 
 
 def git(*arguments: str) -> list[str]:
     return subprocess.check_output(["git", *arguments], cwd=ROOT, text=True).splitlines()
 
 
-def module_of(path: str) -> str | None:
-    return next((module for module in all_modules() if path.startswith(module + "/")), None)
+def module_of(path: str) -> str:
+    """The module whose tests cover this file. The archive's check the links of all pages."""
+    owners = {**{module: module for module in all_modules()}, **TESTED_BY}
+    return next((module for directory, module in owners.items() if path.startswith(directory + "/")), ARCHIVE)
 
 
 def modules_named(names: list[str]) -> list[str]:
@@ -50,10 +53,17 @@ def changed_files(base: str) -> list[str]:
     return git("diff", "--name-only", "--merge-base", base) + git("ls-files", "--others", "--exclude-standard")
 
 
-def nearest(classes: list[TestClass], files: list[str], costs: dict[str, Cost], cores: int) -> list[TestClass]:
+def modules_to_build(files: list[str]) -> list[str]:
+    """Packing the archive takes long, so it is left out unless it has changed."""
+    return [module for module in all_modules() if module != ARCHIVE or ARCHIVE in map(module_of, files)]
+
+
+def nearest(
+    classes: list[TestClass], files: list[str], costs: dict[str, Cost], cores: int, seconds: float
+) -> list[TestClass]:
     """The changed tests, and as many of the others that a change can reach as fit the time, the nearest first."""
     stems = {Path(file).stem for file in files if file.endswith(".java")}
-    modules = {module for file in files if (module := module_of(file))}
+    modules = {module_of(file) for file in files}
     built = tuple(f"{ROOT / module}/target/" for module in modules)
 
     def distance(each: TestClass) -> int | None:
@@ -70,12 +80,12 @@ def nearest(classes: list[TestClass], files: list[str], costs: dict[str, Cost], 
         return costs.get(each.name, UNRECORDED)
 
     reached = [(far, each) for each in classes if (far := distance(each)) is not None]
-    picked, room = [], CHANGED_SECONDS * cores * 0.8
+    picked, room = [], USABLE_SHARE * seconds * cores
     for far, each in sorted(reached, key=lambda pair: (pair[0], cost(pair[1]).seconds)):
         if each.plan.module == SEEDED_MODULE and far > 0:
             each = each.only(test for test in each.tests if test not in each.slow)
         core_seconds = cost(each).seconds * cores_for(cost(each)) if each.tests else 0
-        if far == 0 or (cost(each).seconds < CHANGED_SECONDS and core_seconds < room):
+        if far == 0 or (cost(each).seconds < USABLE_SHARE * seconds and core_seconds < room):
             picked.append(each)
             room -= core_seconds
     picked = [each for each in picked if each.tests]

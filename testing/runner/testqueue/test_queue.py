@@ -34,8 +34,8 @@ class QueueTest(unittest.TestCase):
         return jobs.Job("job", 1, 1, [owner], ["sh", "-c", script], self.directory, None, files)
 
     def report(self, *queue: jobs.Job, tools_required: bool = True) -> Report:
-        report = Report("run", tools_required)
-        for ending in scheduler.run(list(queue), self.cores):
+        report = Report("run", tools_required, lambda failure: (self.directory / "shown").touch())
+        for ending in scheduler.run(list(queue), self.cores, report.follow):
             report.add(ending)
         return report
 
@@ -43,6 +43,10 @@ class QueueTest(unittest.TestCase):
         report = self.report(self.job(line("SUCCESSFUL", FIRST) + line("FAILED", SECOND, "why"), "true"))
         self.assertEqual(report.totals(), "1 passed, 1 failed, 0 skipped")
         self.assertEqual(report.failures[0].rerun, "run OneTest#second")
+
+    def test_a_failure_shows_once_and_before_its_job_ends(self) -> None:
+        job = self.job(line("FAILED", FIRST), "timeout 60 sh -c 'until [ -e shown ]; do sleep 0.1; done'", (FIRST,))
+        self.assertEqual(self.report(job).totals(), "0 passed, 1 failed, 0 skipped")
 
     def test_a_jvm_that_exits_early_with_zero_fails(self) -> None:
         report = self.report(self.job(line("SUCCESSFUL", FIRST) + line("STARTED", SECOND), "true"))
