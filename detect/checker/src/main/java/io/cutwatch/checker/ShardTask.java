@@ -170,6 +170,9 @@ final class ShardTask implements Runnable {
         (left > 0 && level.stream().limit(left).anyMatch(Turn::isDue))
             || !behind.isEmpty()
             || !woken.isEmpty();
+    if (!busy) {
+      handoffs.patience().rest();
+    }
     holdsReading =
         busy
             && !run.watermark().hasLate()

@@ -50,7 +50,8 @@ record Staging(
         vary(random, usual.turnsBeforePrompt()),
         vary(random, usual.turnsToShare()),
         vary(random, usual.crowd()),
-        vary(random, usual.visitsToSort()));
+        vary(random, usual.visitsToSort()),
+        vary(random, usual.effortToYield()));
   }
 
   private static int vary(Random random, int usual) {

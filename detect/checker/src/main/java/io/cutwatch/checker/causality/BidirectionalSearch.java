@@ -32,7 +32,6 @@ final class BidirectionalSearch {
   private static final int MAX_TURN_RECORDS = 96;
   private static final int RECORDS_PER_NEW_PROCESS = 16;
   private static final int TURN_EFFORT = 30;
-  private static final int PROMPT_STEPS_PER_TURN = 2;
   private static final long MAX_SPAN = 1L << 40;
 
   private static final int SIGN = Long.SIZE - 1;
@@ -97,17 +96,17 @@ final class BidirectionalSearch {
     marks[2 * target + FORTH] = base + span;
     backward.add(span, false, from);
     forward.add(span, false, target);
+    int firstPromptTurn = prompt.isLeading() ? Math.min(1, turnsBeforePrompt) : turnsBeforePrompt;
     for (int turn = 0; turn < Math.min(mostTurns, maxTurns); turn++) {
       int records = Math.min(MAX_TURN_RECORDS, FIRST_TURN_RECORDS << Math.min(2 * turn, 4));
       effort.spend(2L * (TURN_EFFORT + records));
       if (!hasNext(backward, BACK)) {
         return earliest == least ? NONE : GAVE_UP;
       }
-      if (turn == turnsBeforePrompt) {
+      if (turn == firstPromptTurn) {
         prompt.begin(from, time, earliest);
       }
-      long found =
-          turn < turnsBeforePrompt ? 0 : timeBy(prompt.advance(PROMPT_STEPS_PER_TURN, isInFuture));
+      long found = turn < firstPromptTurn ? 0 : timeBy(prompt.takeTurn(isInFuture));
       found = found == 0 ? stepBack(records) : found;
       if (found == 0 && hasNext(forward, FORTH)) {
         found = stepForth(records);
@@ -118,7 +117,7 @@ final class BidirectionalSearch {
         return found;
       }
     }
-    boolean isLastChance = mostTurns > maxTurns && maxTurns > turnsBeforePrompt;
+    boolean isLastChance = mostTurns > maxTurns && maxTurns > firstPromptTurn;
     return isLastChance ? timeBy(prompt.finish(isInFuture)) : GAVE_UP;
   }
 

@@ -32,6 +32,7 @@ public final class ClockEntries {
   private final RunIndex run;
   private final Frontier frontier;
   private final Effort effort;
+  private final Patience patience;
   private final Hearers hearers;
   private final PointHeap unexpanded = new PointHeap();
   private final LongConsumer meeting = this::meet;
@@ -50,7 +51,8 @@ public final class ClockEntries {
 
   private long wholeFor;
 
-  ClockEntries(RunIndex run, Effort effort) {
+  ClockEntries(RunIndex run, Effort effort, Patience patience) {
+    this.patience = patience;
     this.run = run;
     this.effort = effort;
     frontier = run.frontier();
@@ -159,7 +161,9 @@ public final class ClockEntries {
       long expandedBelow = unexpanded.isEmpty() ? Long.MAX_VALUE : point - unexpanded.topRank();
       long scannedAbove = past.scannedAbove();
       boolean crossed = expandedBelow > scannedAbove;
-      if (scannedAbove <= event || (crossed && scannedAbove <= unreadFrom)) {
+      if (scannedAbove <= event
+          || (crossed && scannedAbove <= unreadFrom)
+          || !patience.allowsMore()) {
         return;
       }
       if (crossed || !expandIfCheaper(past, expandedBelow)) {

@@ -42,6 +42,7 @@ public final class Cone {
   private final Effort effort;
   private final Receives receives;
   private final ScannedPasts pasts;
+  private final Patience patience;
   private final int turnsToShare;
   private final long[] witnesses = new long[MAX_WITNESSES];
   private final LongConsumer following = this::follow;
@@ -71,8 +72,9 @@ public final class Cone {
   private @Nullable Timeline awaited;
   private @Nullable LongConsumer explorer;
 
-  /** The cones of one thread may share their {@code receives} and {@code pasts}. */
-  Cone(RunIndex run, Effort effort, Receives receives, ScannedPasts pasts) {
+  /** The cones of one thread may share all of these. */
+  Cone(RunIndex run, Effort effort, Receives receives, ScannedPasts pasts, Patience patience) {
+    this.patience = patience;
     this.pasts = pasts;
     turnsToShare = run.thresholds().shortcuts().turnsToShare();
     this.receives = receives;
@@ -152,16 +154,6 @@ public final class Cone {
     enqueue(timeline.number(), time);
   }
 
-  /** Whether the records read so far put this time of the timeline in the cone. */
-  public boolean reaches(Timeline timeline, long time) {
-    return search(timeline.number(), time, false) == Answer.YES;
-  }
-
-  /** As {@link #reaches}, but LATE if the allowed effort runs out. Asked again, it goes on. */
-  Answer reachesInTime(Timeline timeline, long time) {
-    return search(timeline.number(), time, true);
-  }
-
   /**
    * Scans a little more, newest first, with no question in mind. Tells {@code found} of each {@link
    * PackedPoint point} that moves the cone further along its timeline. False if nothing was left to
@@ -183,16 +175,15 @@ public final class Cone {
     return true;
   }
 
-  private Answer search(int target, long time, boolean mayStop) {
+  /** Whether the records read so far put this time of the timeline in the cone. */
+  public boolean reaches(Timeline timeline, long time) {
+    int target = timeline.number();
     refresh();
     if (reached[target] < time && time > frontier.lastHeard(target)) {
-      return Answer.NO;
+      return false;
     }
     int witnessCount = -1;
-    while (reached[target] < time && unscanned.topNewest() > time) {
-      if (mayStop && witnessCount >= 0 && effort.exhausted()) {
-        return Answer.LATE;
-      }
+    while (reached[target] < time && unscanned.topNewest() > time && patience.allowsMore()) {
       if (witnessCount < 0) {
         witnessCount = findWitnesses(target);
       } else {
@@ -204,7 +195,7 @@ public final class Cone {
         }
       }
     }
-    return reached[target] >= time ? Answer.YES : Answer.NO;
+    return reached[target] >= time;
   }
 
   /**
@@ -337,7 +328,7 @@ public final class Cone {
   }
 
   private void scanAbove(long time) {
-    while (unscanned.topNewest() > time) {
+    while (unscanned.topNewest() > time && patience.allowsMore()) {
       scanNewest(time);
     }
   }

@@ -16,6 +16,7 @@ public final class Cones {
   private final RunIndex run;
   private final Effort effort;
   private final Receives receives;
+  private final Patience patience;
   private final ScannedPasts pasts = new ScannedPasts();
 
   /** The last used first. */
@@ -23,7 +24,8 @@ public final class Cones {
 
   private final long[] points = new long[KEPT];
 
-  Cones(RunIndex run, Effort effort) {
+  Cones(RunIndex run, Effort effort, Patience patience) {
+    this.patience = patience;
     this.effort = effort;
     this.run = run;
     receives = new Receives(run);
@@ -31,7 +33,7 @@ public final class Cones {
 
   /** An empty cone, for the caller alone. */
   public Cone create() {
-    return new Cone(run, effort, receives, pasts);
+    return new Cone(run, effort, receives, pasts, patience);
   }
 
   /** Good until a few other points have been asked for. Add nothing to it. */

@@ -26,6 +26,7 @@ public final class Handoffs {
   private final RunIndex run;
   private final Landmarks landmarks;
   private final Effort effort;
+  private final Patience patience;
   private final PromptSearch prompt;
   private final BidirectionalSearch search;
   private final Cones cones;
@@ -40,18 +41,23 @@ public final class Handoffs {
 
   public Handoffs(RunIndex run, Effort effort) {
     this.effort = effort;
+    patience = new Patience(effort, run.thresholds().shortcuts().effortToYield());
     prompt = new PromptSearch(run, effort);
     search = new BidirectionalSearch(run, effort, prompt);
-    clockEntries = new ClockEntries(run, effort);
+    clockEntries = new ClockEntries(run, effort, patience);
     this.run = run;
     landmarks = run.landmarks();
-    cones = new Cones(run, effort);
+    cones = new Cones(run, effort, patience);
     prefetch = new RowPrefetch(run);
   }
 
   /** The cones that are searched when the quick ways fail. A shard's watches share these too. */
   public Cones cones() {
     return cones;
+  }
+
+  public Patience patience() {
+    return patience;
   }
 
   public ClockEntries clockEntries() {
@@ -80,6 +86,14 @@ public final class Handoffs {
   /** The same by the timelines' numbers. */
   public boolean follows(int from, long time, int target, long least) {
     return ask(from, time, target, least, Integer.MAX_VALUE);
+  }
+
+  /** As {@link #follows}, but false if that takes more than a turn to show. */
+  public boolean followsInTime(int from, long time, int target, long least) {
+    patience.beginIfTimeIsLeft();
+    boolean follows = follows(from, time, target, least);
+    patience.ranOut();
+    return follows;
   }
 
   /**

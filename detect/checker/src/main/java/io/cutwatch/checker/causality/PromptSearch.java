@@ -24,6 +24,8 @@ final class PromptSearch {
   private static final int STEP_PRICE = 1_000;
 
   private static final long MOST_CREDIT = 4_096L * STEP_PRICE;
+  private static final int LEAST_TURN_STEPS = 2;
+  private static final int MOST_TURN_STEPS = 64;
   private static final long TOP_RANK = 1L << 40;
 
   // A chain pays for each hop, and for each bit in the count of the records skipped there.
@@ -44,6 +46,9 @@ final class PromptSearch {
   private long usualCone;
   private long earliest;
 
+  /** It grows while this search is the one that finds the chains. */
+  private int turnSteps = LEAST_TURN_STEPS;
+
   PromptSearch(RunIndex run, Effort effort) {
     this.effort = effort;
     frontier = run.frontier();
@@ -61,7 +66,18 @@ final class PromptSearch {
     open.clear();
     points.clear();
     earliest = earliestTime;
+    turnSteps = Math.max(LEAST_TURN_STEPS, turnSteps * 3 / 4);
     add(PackedPoint.of(timeline, time), 0, 0);
+  }
+
+  /** Whether it has lately found most chains, and so should begin at once. */
+  boolean isLeading() {
+    return turnSteps > MOST_TURN_STEPS / 2;
+  }
+
+  /** As {@link #advance}, for one turn beside another search. */
+  long takeTurn(LongPredicate isGoal) {
+    return advance(turnSteps, isGoal);
   }
 
   /** As {@link #advance}, for as long as a cone would make that worth while. */
@@ -70,7 +86,7 @@ final class PromptSearch {
   }
 
   /** Returns the first {@link PackedPoint} word that is a goal within so many steps, or else 0. */
-  long advance(long steps, LongPredicate isGoal) {
+  private long advance(long steps, LongPredicate isGoal) {
     for (long left = steps; left > 0 && credit > 0 && !open.isEmpty(); left--) {
       credit -= STEP_PRICE;
       int at = 3 * open.topTimeline();
@@ -78,6 +94,7 @@ final class PromptSearch {
       long goal = step(points.getLong(at), points.getLong(at + 1), points.getLong(at + 2), isGoal);
       if (goal != 0) {
         credit = Math.min(MOST_CREDIT, credit + usualCone);
+        turnSteps = Math.min(MOST_TURN_STEPS, 2 * turnSteps);
         return goal;
       }
     }

@@ -91,11 +91,6 @@ public final class Starts {
     return !separate && joined.reaches(timeline, end);
   }
 
-  /** As {@link Cone#reachesInTime}, for many starts. */
-  public Answer followInTime(Timeline timeline, long end) {
-    return joined.reachesInTime(timeline, end);
-  }
-
   /** As {@link Cone#reached}, for many starts. */
   public long reached(Timeline timeline) {
     return joined.reached(timeline);

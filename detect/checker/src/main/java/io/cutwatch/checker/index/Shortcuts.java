@@ -8,8 +8,10 @@ package io.cutwatch.checker.index;
  * @param turnsToShare a cone that has scanned for so long leaves what it found to later ones
  * @param crowd so many rivals are worth setting aside behind a barrier
  * @param visitsToSort a search of a family then sorts its keys by their numbers
+ * @param effortToYield a search that has taken so much {@link Effort} lets other watches go first
  */
-public record Shortcuts(int turnsBeforePrompt, int turnsToShare, int crowd, int visitsToSort) {
+public record Shortcuts(
+    int turnsBeforePrompt, int turnsToShare, int crowd, int visitsToSort, int effortToYield) {
   public static final int OFF = Integer.MAX_VALUE;
-  public static final Shortcuts USUAL = new Shortcuts(3, 512, 8, 8);
+  public static final Shortcuts USUAL = new Shortcuts(3, 512, 8, 8, 200_000);
 }

@@ -34,6 +34,34 @@ class LaggingHopsEffortTest {
     assertThat(proofs(5_000)).isLessThan(1.5 * proofs(500));
   }
 
+  /** If the writer's interval is open, only the proof has far to search. */
+  @ParameterizedTest(name = "open: {0}")
+  @ValueSource(booleans = {false, true})
+  void aMatchAcrossTheLagIsSearchedAndProvedInTurns(boolean open) {
+    var service = new Service(64 << 20);
+    List<Node> producers = service.start("producer", 50);
+    List<Node> consumers = service.start("consumer", 500);
+    service.chatter(producers, 500);
+    service.chatter(consumers, 500);
+    service.watch("writing[$k]@$a AND reading[$k]@$b");
+    service.repeat(
+        5_000, () -> service.anyOf(producers).send(service.anyOf(consumers), 10_000, () -> {}));
+    service.play(1_000);
+    long file = service.newKey();
+    producers.get(0).set("writing", file, true);
+    producers.get(0).set("writing", file, open);
+    service.play(9_600);
+    consumers.get(0).hold("reading", file, () -> {});
+    long before = service.checker.effort();
+    // Just behind the newest records, a cone has no shortcut past them.
+    service.millisPerPage = 200;
+    service.play(200);
+
+    assertThat(service.detections).hasSize(1);
+    assertThat(service.checker.effort() - before).isGreaterThan(1_500_000);
+    assertThat(service.longestStep).isLessThan(750_000);
+  }
+
   private static double proofs(int lagMillis) {
     var service = new Service(64 << 20);
     List<Node> producers = service.start("producer", 50);

@@ -53,6 +53,8 @@ final class Service implements Findings {
     private Node(String name) {
       history = ScriptedProbe.openLive("run", name, "host", nodes.size() + 1, StampKind.DIRECT, 0);
       nodes.add(this);
+      // Before a first event, its messages would carry no news, and leave no record.
+      history.probe().flag("started").set(true);
     }
 
     private Probe probe() {

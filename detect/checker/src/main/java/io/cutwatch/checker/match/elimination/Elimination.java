@@ -3,6 +3,7 @@ package io.cutwatch.checker.match.elimination;
 import static java.util.Objects.requireNonNullElse;
 
 import io.cutwatch.checker.causality.Answer;
+import io.cutwatch.checker.causality.Patience;
 import io.cutwatch.checker.causality.Starts;
 import io.cutwatch.checker.index.Effort;
 import io.cutwatch.checker.index.Timeline;
@@ -252,19 +253,16 @@ public final class Elimination {
       if (starved != null && part.end() > keepUpThrough) {
         return;
       }
-      // A search over thousands of processes must not hold up the other watches.
       boolean known = isKnownToEndTooSoon(part);
-      if (!known && !quickly && mayPause(part, keepUpThrough)) {
-        paused = true;
-        return;
-      }
-      if (known || (quickly ? isPlainlyRuledOut(part) : isRuledOut(part))) {
+      if (known || (quickly ? isPlainlyRuledOut(part) : isRuledOutInTime(part, keepUpThrough))) {
         effort.spend(DROP_EFFORT);
         part.dropThrough(limits.excludedThrough(part, latestStartWall));
         changed = true;
         if ((anyKept ? seekHead(part) : findHead(part)) && !part.isOpen() && !effort.exhausted()) {
           closed.add(part);
         }
+      } else if (paused) {
+        return;
       } else {
         anyKept = true;
       }
@@ -279,18 +277,24 @@ public final class Elimination {
             .isKnown(latestStarter.number(), latestStart, part.timeline().number(), part.end());
   }
 
-  /** Only {@link #resume} keeps what a search has found, and a base wants its answer at once. */
-  private boolean mayPause(Intervals part, long keepUpThrough) {
-    return resumed
-        && keepUpThrough != Long.MAX_VALUE
-        && !starts.areFew()
-        && !limits.excludesClosed(part, latestStartWall)
-        && starts.followInTime(part.timeline(), part.end()) == Answer.LATE;
-  }
-
   private boolean isPlainlyRuledOut(Intervals part) {
     return limits.excludesClosed(part, latestStartWall)
         || starts.plainlyFollow(part.timeline(), part.end());
+  }
+
+  /**
+   * A long search must not hold up the other watches. But that of many starts outlives its turn
+   * only under {@link #resume}, and a base wants its answer at once.
+   */
+  private boolean isRuledOutInTime(Intervals part, long keepUpThrough) {
+    if (!(resumed || starts.areFew()) || keepUpThrough == Long.MAX_VALUE) {
+      return isRuledOut(part);
+    }
+    Patience patience = watch.handoffs().patience();
+    patience.begin();
+    boolean out = isRuledOut(part);
+    paused |= patience.ranOut() && !out;
+    return out;
   }
 
   private boolean isRuledOut(Intervals part) {

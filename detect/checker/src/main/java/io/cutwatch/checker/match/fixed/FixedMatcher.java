@@ -169,6 +169,10 @@ public final class FixedMatcher implements Matcher {
     if (done) {
       return false;
     }
+    if (found.proof().runsOutOfTime()) {
+      outcome = Outcome.INTERRUPTED;
+      return true;
+    }
     if (found.proof().isPremature()) {
       outcome = Outcome.POSTPONED;
     } else if (found.proof().prepare()) {

@@ -63,9 +63,12 @@ public final class Newcomer {
     return follows(timeline.number(), time);
   }
 
-  /** A doubt counts as a message from all before it, once the watch may skip what doubts hide. */
+  /**
+   * A doubt counts as a message from all before it, once the watch may skip what doubts hide. A
+   * long search says no, which only proposes an instance: deciding that can take turns.
+   */
   boolean follows(int timeline, long time) {
-    return isHidden(timeline, time) || handoffs.follows(process, start, timeline, time);
+    return isHidden(timeline, time) || handoffs.followsInTime(process, start, timeline, time);
   }
 
   public boolean isHidden(long point) {

@@ -5,6 +5,7 @@ import io.cutwatch.checker.causality.ClockEntries;
 import io.cutwatch.checker.causality.ClockSweep;
 import io.cutwatch.checker.causality.Cone;
 import io.cutwatch.checker.causality.Cones;
+import io.cutwatch.checker.causality.Patience;
 import io.cutwatch.checker.index.Effort;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Thresholds;
@@ -41,6 +42,7 @@ public final class Proof {
   private final Thresholds thresholds;
   private final Cones cones;
   private final ClockEntries entries;
+  private final Patience patience;
   private final List<CutMember> members;
   private final List<CutEntry> cut = new ArrayList<>();
   private final ArrayClock.Axes axes = new ArrayClock.Axes();
@@ -64,6 +66,7 @@ public final class Proof {
     this.members = members;
     cones = shard.handoffs().cones();
     entries = shard.handoffs().clockEntries();
+    patience = shard.handoffs().patience();
     effort = shard.effort();
     thresholds = shard.run().thresholds();
     for (CutMember member : members) {
@@ -131,11 +134,25 @@ public final class Proof {
     return false;
   }
 
-  /** Whether a narrow cut has a clock that is only a bound for want of history that is at hand. */
-  public boolean isPremature() {
+  /**
+   * Works out the clocks of a narrow cut, and returns true if a search took too long. The proof is
+   * then of no use: begin another in a later turn, whose cones go on where these stopped.
+   */
+  public boolean runsOutOfTime() {
+    patience.begin();
+    addNarrowClocks();
+    return patience.ranOut();
+  }
+
+  private void addNarrowClocks() {
     while (!isWide() && hasClocksLeft()) {
       addClocks();
     }
+  }
+
+  /** Whether a narrow cut has a clock that is only a bound for want of history that is at hand. */
+  public boolean isPremature() {
+    addNarrowClocks();
     return atHand != null;
   }
 

@@ -254,6 +254,8 @@ final class Decider implements Decisions {
         if (proof.isWide() && unfinished == null && proof.prepare()) {
           outcome = Outcome.INTERRUPTED;
           begun = found;
+        } else if (proof.runsOutOfTime()) {
+          outcome = Outcome.INTERRUPTED;
         } else if (proof.isPremature()) {
           leftToWatch = outset.leavesProofToWatch(proof.awaited());
         } else if (watch.report(found, LeastBinding.of(pattern, instance, binding))) {
