@@ -22,5 +22,8 @@ It reported 5,695 tests in 530 classes. A real run of the queue had the same num
 [a namesake may have run there](bugs/namesake-on-abandoned-host-false-outage.md). Now each such seed is played a second time, with the lost histories named and a last answer of the host,
 and that play excuses nothing (`LostHost`). Without the answer the second play fails at seeds 156, 691 and 9000000000121. The last two are those for which the excuse was added.
 
+`OneBadNodeTest` once held 30 seeds, as they are drawn, to 0.8 s more than without the fault. Then it gave them a roomy window, and seed 2 an allowance. The first check is back, and passes since
+a shipper asks for its acknowledgement. Seeds 31 and 41, which came later, take up to 1.1 and 1.3 s more with their logs of 256 and 1,024 bytes. They keep the limit only with a log of the real size.
+
 `LeaveFixture` waited for some segment, and then damaged it. The log often had the history too, so the copy had not gone. It now stops the node once a store that is recovered from
 its segments alone serves all of the history, and deletes the log. After each kind of damage it asserts that the disk no longer serves it, so a bad set-up cannot pass for a loss.

@@ -95,6 +95,21 @@ class OneBadNodeTest {
     }
   }
 
+  /** With whatever window and log the seed draws. The cramped logs of 31 and 41 set their pace. */
+  @ParameterizedTest
+  @MethodSource("faults")
+  void theFirstThirtyWorldsTakeNoLongerAsTheyAreDrawn(BiConsumer<World, SimulatedNode> fault) {
+    for (long seed = 0; seed < 30; seed++) {
+      if (new World(seed, PlantedBug.NONE).ledger.members().size() >= 3) {
+        long healthyMillis =
+            millisUntilAllIsReleased(seed, (world, node) -> {}, UnaryOperator.identity(), 0);
+        assertThat(millisUntilAllIsReleased(seed, fault, UnaryOperator.identity(), 0))
+            .as("seed %d, in simulated time", seed)
+            .isLessThanOrEqualTo(healthyMillis + TURNING_MILLIS);
+      }
+    }
+  }
+
   /** Of any spool that has bytes to free. */
   private static long longestPauseMillis(long seed, BiConsumer<World, SimulatedNode> fault) {
     World world = start(seed, UnaryOperator.identity(), 0);
