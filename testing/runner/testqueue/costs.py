@@ -14,7 +14,7 @@ class Cost:
 
 
 # A new class may start a cluster, so it starts early, with room for one.
-UNKNOWN = Cost(60, 2)
+UNKNOWN = Cost(60, 1)
 
 
 def load() -> dict[str, Cost]:

@@ -16,6 +16,8 @@ BATCH_SECONDS = 15
 # A longer class is divided by its methods.
 PART_SECONDS = 90
 MOST_CORES = 4
+# The product sizes its pools by the cores that it sees. A recorded cost must not change what is tested.
+SAME_THREADS = [f"-XX:ActiveProcessorCount={MOST_CORES}"]
 
 
 @dataclass(eq=False)
@@ -42,7 +44,7 @@ class Job:
         (files / "tests").write_text("\n".join(self.tests), encoding="utf-8")
         self.directory = ROOT / plan.module
         self.environment = plan.environment()
-        flags = plan.read("flags").splitlines() + ([] if self.cores else seeded_flags(all_cores))
+        flags = plan.read("flags").splitlines() + (SAME_THREADS if self.cores else seeded_flags(all_cores))
         self.command = [plan.read("java"), "-ea", *flags, "-cp", plan.read("classpath"), "io.cutwatch.runner.Worker"]
         self.command += [str(plan.directory / "properties"), str(files / "tests"), str(files / "results")]
 
@@ -58,8 +60,8 @@ def script(path: str, costs: dict[str, Cost]) -> Job:
 
 
 def cores_for(cost: Cost) -> int:
-    """Half as many again as it keeps busy, and two at least, so that races can happen."""
-    return max(2, min(MOST_CORES, math.ceil(1.5 * cost.busy_cores)))
+    """Over twice as many as it keeps busy, and two at least, so that races can happen."""
+    return max(2, min(MOST_CORES, int(2 * cost.busy_cores) + 1))
 
 
 def divide(classes: list[TestClass], costs: dict[str, Cost]) -> list[Job]:

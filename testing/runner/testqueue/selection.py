@@ -13,7 +13,7 @@ from .report import method_of
 # Costs are estimates, and cores stand idle at the end.
 USABLE_SHARE = 0.7
 # A new class, or the quick tests of a seeded one.
-UNRECORDED = Cost(12, 1)
+UNRECORDED = Cost(8, 1)
 TESTED_BY = {"clients/python": "clients/probe", "clients/go": "clients/probe", "deploy": "command/cli"}
 
 
