@@ -1,5 +1,6 @@
 package io.cutwatch.simulation;
 
+import io.cutwatch.history.Provenance;
 import io.cutwatch.model.Projects;
 import io.cutwatch.shipper.DelayBudget;
 import io.cutwatch.shipper.Dispatcher;
@@ -26,6 +27,7 @@ final class SimulatedHost extends OneRunSpools {
   /** The ledger has given up whatever more it has of the run. */
   boolean abandoned;
 
+  private int boots;
   private List<Address> seeds = List.of();
   private @Nullable Dispatcher shipper;
   private final World world;
@@ -110,6 +112,7 @@ final class SimulatedHost extends OneRunSpools {
   /** Its processes end for good. */
   void losePower() {
     world.note(name + " loses power");
+    boots++;
     life.end();
     for (FakeSpool spool : spools.values()) {
       spool.reboot(world.random.nextBoolean());
@@ -130,6 +133,13 @@ final class SimulatedHost extends OneRunSpools {
     long drawn = world.random.nextLong(1, Long.MAX_VALUE);
     ids.add(0, world.bug == PlantedBug.SPOOL_KNOWN_BY_NAME ? 1 : drawn);
     return ids.stream().distinct().toList();
+  }
+
+  /** It is right, so the shipper's checks of it may delay history but must never stop it. */
+  @Override
+  public Provenance clock() {
+    return new Provenance(
+        name.hashCode() + boots, 1, world.time.wallMicros() - world.time.micros());
   }
 
   @Override
