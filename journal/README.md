@@ -58,6 +58,7 @@ snapshots and the transfer of a snapshot. The last column names any later decisi
 | | [doubts](doubts.md) | one rule for every missing stamp | |
 | | [outages](outages.md) | intervals keep their numbers, and only stretch on the wall clock | |
 | | [clock-tolerance](clock-tolerance.md) | prune by the widest margin, and judge pair by pair | |
+| | [host-facts](host-facts.md) | a clock is trusted only while readings cover it, and how they could travel with its records | |
 | | [explaining](explaining.md) | explanations come from the checker's index | |
 | | [slabs](slabs.md) | the index laid out by step: what it gained, and what it cost searches | |
 | | [scouts](scouts.md) | staying on time while a host is late, and catching up in one pass | |

@@ -13,7 +13,8 @@ the shipper returned. In about half of the plays it shipped and listed before a 
 
 **Fix.** A comparison covers 4 s from the start of the round trip that it rests on, plus two trips on a slow link. Pages and lists wait while none does.
 A returning host is compared with every reading since its own last, and waits up to 2 s for both usual timekeepers, since any store may answer first after a cut.
-A host that has listed gives each new timekeeper one reading.
+A host that has listed gives each new timekeeper one reading. If its shipper has stopped too, a late host meets nobody, and the ledger compares the two
+hosts' last offsets from the nodes' wall clocks. That alone would do, but it takes a node's clock that was set at a reboot for a breach.
 
 **What failed.** We tried having the list wait for a reading later than the last record. A slew of the last second still escaped, since a
 timekeeper cannot tell it from a move of its own clock after the other host's last reading. So that was left out.

@@ -80,6 +80,8 @@ final class RunClocks {
   /** Reports from before version 8 leave it, so that they replay as they first did. */
   private final UncomparedClocks uncompared = new UncomparedClocks();
 
+  private final LastOffsets lastOffsets = new LastOffsets();
+
   /** The most by which two clocks have differed. Null until a report of version 9. */
   private @Nullable Long widestMarginMicros;
 
@@ -88,8 +90,8 @@ final class RunClocks {
     this.toleranceMicros = toleranceMicros;
   }
 
-  /** {@code awaited} is true of the hosts that the run waits for. */
-  void take(Command.ReportClock report, Predicate<HostId> awaited) {
+  void take(Command.ReportClock report, RunHosts hosts) {
+    Predicate<HostId> awaited = hosts::awaitsExactly;
     ClockAccount account = report.account();
     if (account == null || account.uncoveredSinceMicros() == null) {
       takeFindings(report, awaited);
@@ -102,9 +104,17 @@ final class RunClocks {
     if (account.strayClock() != null) {
       distrust(account.keys(), account.strayClock());
     }
-    spreadBreachesOver(
-        Math.max(account.uncoveredSinceMicros(), lastReportMicros),
-        account.settings().lastWallMicros());
+    lastOffsets.take(report.host(), account);
+    long awayMicros = Math.max(account.uncoveredSinceMicros(), lastReportMicros);
+    long backMicros = account.settings().lastWallMicros();
+    if (backMicros - awayMicros > COVERED_MICROS) {
+      spreadBreachesOver(awayMicros, backMicros);
+      if (account.meetsNobody()) {
+        lastOffsets
+            .breachesOf(report.host(), awayMicros, hosts::awaitsName, toleranceMicros)
+            .forEach(this::end);
+      }
+    }
   }
 
   /** Nothing bounds a faked clock, so its host has a jump of any size, all through the run. */
@@ -121,16 +131,10 @@ final class RunClocks {
    * away. So it covers the whole of each absence that it touches.
    */
   private void spreadBreachesOver(long awayMicros, long backMicros) {
-    if (backMicros - awayMicros > COVERED_MICROS) {
-      new Clocks(toleranceMicros, foundBreaches())
-          .breachesIn(awayMicros, backMicros).stream()
-              .findFirst()
-              .map(Breach::cause)
-              .ifPresent(
-                  cause ->
-                      end(
-                          new Breach(
-                              awayMicros - widestMargin(), backMicros + widestMargin(), cause)));
+    List<Breach> touching = new Clocks(0, foundBreaches()).breachesIn(awayMicros, backMicros);
+    if (!touching.isEmpty()) {
+      long margin = widestMargin();
+      end(new Breach(awayMicros - margin, backMicros + margin, touching.get(0).cause()));
     }
   }
 

@@ -421,7 +421,7 @@ final class RunRecord {
     if (clocks != null) {
       Clocks before = clocks();
       ClockAccount account = report.account();
-      clocks.take(report, spools::awaitsExactly);
+      clocks.take(report, spools);
       if (account != null && account.calm() && finishedMicros == null) {
         clocks.endBreachesOfThoseGone(spools::awaitsExactly, clocks.latestWallMicros());
       }

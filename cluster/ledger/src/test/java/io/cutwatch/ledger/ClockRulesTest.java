@@ -11,6 +11,8 @@ import io.cutwatch.model.Clocks.Breach;
 import io.cutwatch.model.RollCall;
 import io.cutwatch.model.RunFacts;
 import io.cutwatch.wire.HistoryLength;
+import java.io.DataInputStream;
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -233,9 +235,41 @@ class ClockRulesTest {
     assertThat(facts().version()).isEqualTo(version);
   }
 
+  /**
+   * Release 0.5.0 wrote the entries, and then the catalog. Host a retired uncompared, and b's clock
+   * was set and has yet to agree with c's.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theClocksOfVersion8CountAsTheyDidAndGoOn(boolean fromSnapshot) throws IOException {
+    state = new LedgerState(new MemoryTable());
+    try (var in = new DataInputStream(getClass().getResourceAsStream("/clocks-8.bin"))) {
+      byte[] stored = in.readNBytes(in.readInt());
+      for (; in.available() > 0; stored = in.readNBytes(in.readInt())) {
+        commit(Codec.decode(stored, Command.class));
+      }
+      if (fromSnapshot) {
+        state.restore(stored, () -> {});
+      }
+    }
+    Breach uncompared = neverCompared(53 * SECOND + 5_001);
+    assertThat(state.run("old").facts().version()).isEqualTo(4);
+    assertThat(state.run("old").facts().clocks())
+        .isEqualTo(new Clocks(5_000, List.of(uncompared, new Breach(199 * SECOND, LASTS, "set"))));
+
+    commit(new Command.RegisterHost("b", 4, List.of(2L)));
+    var calm = new ClockAccount(4, List.of(2L), seenAt(300), 0, true, 0L, null, List.of(), false);
+    commit(new Command.ReportClock("old", "b", List.of(2L), null, 0, null, calm));
+
+    var set = new Breach(199 * SECOND, 300 * SECOND + 30, "set");
+    assertThat(state.run("old").facts().clocks())
+        .isEqualTo(new Clocks(5_000, List.of(uncompared, set), List.of(), List.of(1L)));
+  }
+
   private void returns(long awaySecond, long second) {
     var account =
-        new ClockAccount(2, List.of(2L), seenAt(second), 0, false, awaySecond * SECOND, null);
+        new ClockAccount(
+            2, List.of(2L), seenAt(second), 0, false, awaySecond * SECOND, null, List.of(), false);
     commit(new Command.ReportClock("r", "b", List.of(1L), null, 0, null, account));
   }
 
@@ -269,7 +303,8 @@ class ClockRulesTest {
   @Test
   void theBreachOfAClockThatWasSetEndsBesideItsEarlierBoot() {
     commit(new Command.RegisterHost("a", 1, List.of()));
-    var earlier = new ClockAccount(1, List.of(8L), seenAt(1), 0, true, null, null);
+    var earlier =
+        new ClockAccount(1, List.of(8L), seenAt(1), 0, true, null, null, List.of(), false);
     commit(new Command.ReportClock("r", "a", List.of(1L), null, 0, null, earlier));
 
     wasSet(103, true);
@@ -385,7 +420,9 @@ class ClockRulesTest {
   @MethodSource
   void theBreachOfAShipperThatHasGoneEndsOnceAnotherIsCalm(Command goes) {
     commit(new Command.RegisterHost("a", 1, List.of()));
-    var lasting = new ClockAccount(1, List.of(7L), ClockSettings.UNKNOWN, 30, false, null, null);
+    var lasting =
+        new ClockAccount(
+            1, List.of(7L), ClockSettings.UNKNOWN, 30, false, null, null, List.of(), false);
     commit(
         new Command.ReportClock(
             "r", "a", List.of(), new Breach(1, LASTS, "off"), 1, null, lasting));
@@ -451,7 +488,9 @@ class ClockRulesTest {
   @Test
   void theBreachOfAHostEndsIfItIsAbandonedOnceTheOthersAreCalm() {
     commit(new Command.RegisterHost("a", 1, List.of()));
-    var lasting = new ClockAccount(1, List.of(7L), ClockSettings.UNKNOWN, 30, false, null, null);
+    var lasting =
+        new ClockAccount(
+            1, List.of(7L), ClockSettings.UNKNOWN, 30, false, null, null, List.of(), false);
     commit(
         new Command.ReportClock(
             "r", "a", List.of(), new Breach(1, LASTS, "off"), 1, null, lasting));
@@ -528,7 +567,8 @@ class ClockRulesTest {
 
   private void compared(String host, long spool, long second, boolean calm, Long... references) {
     var account =
-        new ClockAccount(spool, List.of(spool), seenAt(second), 0, calm, Clocks.FOREVER, null);
+        new ClockAccount(
+            spool, List.of(spool), seenAt(second), 0, calm, Clocks.FOREVER, null, List.of(), false);
     commit(new Command.ReportClock("r", host, List.of(references), null, 0, null, account));
   }
 
@@ -540,7 +580,8 @@ class ClockRulesTest {
 
   /** Host a's clock has agreed with no other since. */
   private void wasSet(long second, boolean calm) {
-    var account = new ClockAccount(1, List.of(1L), seenAt(second), 30, calm, null, null);
+    var account =
+        new ClockAccount(1, List.of(1L), seenAt(second), 30, calm, null, null, List.of(), false);
     commit(new Command.ReportClock("r", "a", List.of(1L), setUntil(LASTS), 1, null, account));
   }
 
@@ -550,7 +591,8 @@ class ClockRulesTest {
 
   private void rebootUncompared(long calmSecond) {
     var account =
-        new ClockAccount(1, List.of(8L), seenAt(calmSecond), 0, true, Clocks.FOREVER, null);
+        new ClockAccount(
+            1, List.of(8L), seenAt(calmSecond), 0, true, Clocks.FOREVER, null, List.of(), false);
     commit(new Command.ReportClock("r", "a", List.of(2L), null, 0, null, account));
   }
 
@@ -574,7 +616,7 @@ class ClockRulesTest {
 
   private void calmAt(long wallMicros) {
     var settings = new ClockSettings(List.of(Sighting.of(wallMicros, 0)));
-    var calm = new ClockAccount(0, List.of(8L), settings, 0, true, null, null);
+    var calm = new ClockAccount(0, List.of(8L), settings, 0, true, null, null, List.of(), false);
     commit(new Command.ReportClock("r", "b", List.of(), null, 0, null, calm));
   }
 
@@ -584,7 +626,15 @@ class ClockRulesTest {
 
   private static ClockAccount account(long clock, Sighting... sightings) {
     return new ClockAccount(
-        0, List.of(clock), new ClockSettings(List.of(sightings)), 0, false, null, null);
+        0,
+        List.of(clock),
+        new ClockSettings(List.of(sightings)),
+        0,
+        false,
+        null,
+        null,
+        List.of(),
+        false);
   }
 
   private void finishWith(List<List<Long>> references) {

@@ -1,6 +1,7 @@
 package io.cutwatch.shipper;
 
 import io.cutwatch.history.Provenance;
+import io.cutwatch.model.ClockOffset;
 import io.cutwatch.model.ClockSettings;
 import io.cutwatch.model.ClockSettings.Sighting;
 import io.cutwatch.model.RunFacts;
@@ -8,7 +9,6 @@ import io.cutwatch.probe.spool.SpoolReader;
 import io.cutwatch.wire.Address;
 import io.cutwatch.wire.Clock;
 import io.cutwatch.wire.ClockDifference;
-import io.cutwatch.wire.ClockOffset;
 import io.cutwatch.wire.ClockReading;
 import io.cutwatch.wire.ClusterView;
 import io.cutwatch.wire.HostId;
@@ -342,11 +342,14 @@ final class ClockWatch {
   }
 
   @Nullable ClockOffset offset() {
+    return offsets().stream().findFirst().orElse(null);
+  }
+
+  List<ClockOffset> offsets() {
     return timekeepers.links().stream()
         .map(TimekeeperLink::offset)
         .filter(Objects::nonNull)
-        .findFirst()
-        .orElse(null);
+        .toList();
   }
 
   boolean isOwnCluster(String id) {

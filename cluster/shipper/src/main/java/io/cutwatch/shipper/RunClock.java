@@ -83,6 +83,7 @@ final class RunClock {
   private boolean calmIsDue = true;
   private boolean accountIsDue = true;
   private boolean metAnother;
+  private boolean meetsNobody;
 
   /** It was away, and any store may answer first. The others' readings are at the usual ones. */
   private boolean isBack;
@@ -169,7 +170,8 @@ final class RunClock {
       return;
     }
     cover(by);
-    metAnother |= difference.mostMicros() > 0;
+    meetsNobody &= difference.mostMicros() == 0;
+    metAnother |= !meetsNobody;
     comparedBy.retainAll(watch.links());
     soundAtMicros.keySet().retainAll(watch.links());
     comparedBy.add(link);
@@ -180,6 +182,9 @@ final class RunClock {
     references.add(by.timekeeper());
     if (breach == null && difference.mostMicros() <= toleranceMicros) {
       soundAtMicros.put(link, watch.lastLook().wallMicros());
+    }
+    if (isBack) {
+      return;
     }
     boolean checksIn = metAnother && clock.millis() - reportedAtMillis >= CHECK_IN_MILLIS;
     if (calmIsDue && clock.millis() - calmSinceMillis >= CALM_MILLIS) {
@@ -195,6 +200,7 @@ final class RunClock {
       hasNews = true;
       calmSinceMillis = clock.millis();
       isBack = referencesReported > 0;
+      meetsNobody = true;
       compareAfresh();
     }
     coveredUntilMillis = Math.max(coveredUntilMillis, by.coversUntilMillis());
@@ -253,7 +259,7 @@ final class RunClock {
 
   /** The ledger takes a report to show that the clock was covered just then. */
   void reportIfDue() {
-    if (hasNews && isCovered()) {
+    if (hasNews && isCovered() && !isBack) {
       report(breach, false);
     }
   }
@@ -276,7 +282,9 @@ final class RunClock {
             reportedMarginMicros,
             calm,
             uncoveredSinceMicros,
-            strayClock);
+            strayClock,
+            watch.offsets(),
+            meetsNobody);
     uncoveredSinceMicros = Clocks.FOREVER;
     settings = settings.recent();
     watch.requests.accept(

@@ -1,8 +1,8 @@
 package io.cutwatch.shipper;
 
+import io.cutwatch.model.ClockOffset;
 import io.cutwatch.wire.Address;
 import io.cutwatch.wire.Clock;
-import io.cutwatch.wire.ClockOffset;
 import io.cutwatch.wire.ClockReading;
 import io.cutwatch.wire.DialledLink;
 import io.cutwatch.wire.Link;

@@ -1,7 +1,7 @@
 package io.cutwatch.shipper;
 
+import io.cutwatch.model.ClockOffset;
 import io.cutwatch.wire.Clock;
-import io.cutwatch.wire.ClockOffset;
 import io.cutwatch.wire.Message;
 import org.jspecify.annotations.Nullable;
 

@@ -100,6 +100,49 @@ class AbsentClocksTest extends ClockFixture {
   }
 
   @ParameterizedTest
+  @CsvSource({"KILLED, true", "KILLED, false", "PAUSED, true", "CUT_OFF, true", "CUT_OFF, false"})
+  void aSlewIsFoundThoughTheTimekeepersHaveRestartedAndTheOtherHostHasGone(
+      Absence absence, boolean ofTheLateOne) {
+    Host late = new Host("late", 0).inRun();
+    Host gone = new Host("gone", 0).inRun();
+    pass(4 * SECOND);
+    absence.begin(late);
+    pass(5 * SECOND);
+    (ofTheLateOne ? late : gone).slew(OFF_MICROS);
+    pass(10 * SECOND);
+    long meanwhile = gone.wallMicros();
+    finish();
+    gone.list();
+    gone.killShipper();
+    restartNodes();
+
+    absence.end(late);
+    passWhileHeld(late);
+
+    assertInBreach(meanwhile);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void nodesThatRestartWithOtherClocksMakeNoBreachWhileAnotherShipperRuns(Absence absence) {
+    Host late = new Host("late", 0).inRun();
+    Host other = new Host("other", 0).inRun();
+    pass(4 * SECOND);
+    absence.begin(late);
+    pass(10 * SECOND);
+    finish();
+    other.list();
+    nodes.forEach(node -> node.aheadMicros += SECOND);
+    restartNodes();
+    pass(2 * SECOND);
+
+    absence.end(late);
+    late.list();
+
+    assertThat(clocks().breaches()).isEmpty();
+  }
+
+  @ParameterizedTest
   @EnumSource
   void rightClocksAreInNoBreachAfterAnAbsence(Absence absence) {
     Host away = new Host("away", 0).inRun();

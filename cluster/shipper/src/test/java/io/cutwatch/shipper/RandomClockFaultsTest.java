@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -23,8 +22,8 @@ import org.junit.jupiter.params.provider.MethodSource;
  * record at each moment, and no two that have been shipped may seem to be of different moments.
  */
 class RandomClockFaultsTest extends ClockFixture {
-  private static final long STEP_MICROS = 250_000;
-  private static final int STEPS = 300;
+  private static final long STEP_MICROS = 500_000;
+  private static final int STEPS = 160;
 
   private final List<Host> all = new ArrayList<>();
   private final Map<Host, Absence> away = new HashMap<>();
@@ -57,10 +56,14 @@ class RandomClockFaultsTest extends ClockFixture {
   }
 
   private void play(SplittableRandom random, boolean wrong) {
-    IntStream.range(0, 2 + random.nextInt(3))
-        .forEach(i -> all.add(new Host("host-" + i, wrong && random.nextInt(5) == 0 ? SECOND : 0)));
+    for (int i = 2 + random.nextInt(3); i > 0; i--) {
+      all.add(new Host("host-" + i, wrong && random.nextInt(20) == 0 ? SECOND : 0));
+    }
+    // A breach that reaches back to the run's start would hide any mistake, so most begin well.
+    all.stream().filter(host -> random.nextInt(6) > 0).map(Host::inRun).forEach(started::add);
+    pass(2 * SECOND);
     for (int step = 0; step < STEPS; step++) {
-      if (random.nextInt(12) == 0) {
+      if (random.nextInt(16) == 0) {
         strike(random, wrong);
       }
       Map<Host, Long> walls = new HashMap<>();
@@ -78,13 +81,13 @@ class RandomClockFaultsTest extends ClockFixture {
 
   private void strike(SplittableRandom random, boolean wrong) {
     Host host = all.get(random.nextInt(all.size()));
-    switch (random.nextInt(wrong ? 8 : 6)) {
-      case 0, 1 -> {
+    switch (random.nextInt(wrong ? 12 : 6)) {
+      case 0 -> {
         if (away.get(host) != Absence.PAUSED && started.add(host)) {
           host.inRun();
         }
       }
-      case 2, 3, 4 -> {
+      case 1, 2, 3, 4 -> {
         if (away.containsKey(host)) {
           away.remove(host).end(host);
         } else {
@@ -95,7 +98,7 @@ class RandomClockFaultsTest extends ClockFixture {
       case 5 -> restartNodes();
       case 6 -> set(host, random.nextInt(3) * SECOND);
       default -> {
-        long ahead = random.nextInt(3) * SECOND;
+        long ahead = host.aheadMicros == 0 ? SECOND : 0;
         all.stream().filter(each -> !away.containsKey(each)).forEach(each -> set(each, ahead));
       }
     }

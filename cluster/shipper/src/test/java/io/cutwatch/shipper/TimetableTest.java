@@ -2,8 +2,8 @@ package io.cutwatch.shipper;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutwatch.model.ClockOffset;
 import io.cutwatch.wire.Clock;
-import io.cutwatch.wire.ClockOffset;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -1,6 +1,6 @@
 package io.cutwatch.store;
 
-import io.cutwatch.wire.ClockOffset;
+import io.cutwatch.model.ClockOffset;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;

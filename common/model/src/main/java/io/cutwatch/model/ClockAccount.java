@@ -1,6 +1,7 @@
 package io.cutwatch.model;
 
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  *     unless an earlier report shows otherwise. {@link Clocks#FOREVER} if it has none, and null in
  *     a log of version 8
  * @param strayClock in plain words, which program there has been shown another clock, if one has
+ * @param offsets from the wall clocks of its timekeepers
+ * @param meetsNobody since it was last away, it has been compared with no other host
  */
 public record ClockAccount(
     long spool,
@@ -23,7 +26,13 @@ public record ClockAccount(
     long marginMicros,
     boolean calm,
     @Nullable Long uncoveredSinceMicros,
-    @Nullable String strayClock) {
+    @Nullable String strayClock,
+    List<ClockOffset> offsets,
+    boolean meetsNobody) {
+  public ClockAccount {
+    offsets = Objects.requireNonNullElse(offsets, List.of()); // A log of version 8 has none.
+  }
+
   /** Another boot or spool root has another. */
   public long clock() {
     return keys.get(0);

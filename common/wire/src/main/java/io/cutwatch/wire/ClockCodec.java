@@ -1,6 +1,7 @@
 package io.cutwatch.wire;
 
 import io.cutwatch.model.ClockAccount;
+import io.cutwatch.model.ClockOffset;
 import io.cutwatch.model.ClockSettings;
 import io.cutwatch.model.ClockSettings.Sighting;
 import io.cutwatch.model.Clocks;
@@ -69,6 +70,8 @@ final class ClockCodec {
     if (account.strayClock() != null) {
       out.text(account.strayClock());
     }
+    out.list(account.offsets(), offset -> writeOffset(offset, out));
+    out.flag(account.meetsNobody());
   }
 
   private static ClockAccount account(Decoder in) {
@@ -80,7 +83,9 @@ final class ClockCodec {
         in.signed(),
         in.flag(),
         in.signed(),
-        in.flag() ? in.text() : null);
+        in.flag() ? in.text() : null,
+        in.list(() -> readOffset(in)),
+        in.flag());
   }
 
   private static void write(Clocks.Breach breach, Encoder out) {
@@ -104,11 +109,19 @@ final class ClockCodec {
   static void write(@Nullable ClockOffset offset, Encoder out) {
     out.flag(offset != null);
     if (offset != null) {
-      out.text(offset.node()).signed(offset.micros()).signed(offset.errorMicros());
+      writeOffset(offset, out);
     }
   }
 
+  private static void writeOffset(ClockOffset offset, Encoder out) {
+    out.text(offset.node()).signed(offset.micros()).signed(offset.errorMicros());
+  }
+
+  private static ClockOffset readOffset(Decoder in) {
+    return new ClockOffset(in.text(), in.signed(), in.signed());
+  }
+
   static @Nullable ClockOffset offset(Decoder in) {
-    return in.flag() ? new ClockOffset(in.text(), in.signed(), in.signed()) : null;
+    return in.flag() ? readOffset(in) : null;
   }
 }

@@ -11,7 +11,7 @@ public record ClockReading(long atMicros, long lowMicros, long highMicros, long 
   public static final long NEVER = Long.MIN_VALUE;
 
   /** Two quartz clocks part by at most one microsecond in so many. */
-  private static final long MICROS_PER_DRIFT = 10_000;
+  public static final long MICROS_PER_DRIFT = 10_000;
 
   /** A jump of the timekeeper's own clock shows in every host's readings within this time. */
   public static final long SETTLING_MICROS = 5_000_000;

@@ -1,5 +1,6 @@
 package io.cutwatch.wire;
 
+import io.cutwatch.model.ClockOffset;
 import io.cutwatch.model.Projects;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

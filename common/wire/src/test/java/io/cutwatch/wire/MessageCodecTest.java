@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cutwatch.model.ClockAccount;
+import io.cutwatch.model.ClockOffset;
 import io.cutwatch.model.ClockSettings;
 import io.cutwatch.model.ClockSettings.Sighting;
 import io.cutwatch.model.Clocks;
@@ -25,7 +26,9 @@ class MessageCodecTest {
           9,
           true,
           -5L,
-          "faked");
+          "faked",
+          List.of(new ClockOffset("node", -2, 1)),
+          true);
   private static final HostId HOST = new HostId("host", 1L << 62);
   private static final long NOW = 1_800_000_000_000_000L;
   private static final Page PAGE =

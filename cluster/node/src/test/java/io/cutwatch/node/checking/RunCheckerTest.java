@@ -67,7 +67,8 @@ class RunCheckerTest extends RunCheckerFixture {
     var set =
         new ClockSettings(List.of(Sighting.of(2_000_000, 0), Sighting.of(32_001_000, 30_000_000)));
     var account =
-        new ClockAccount(0, List.of(Provenance.ANY_NAMED_HOST), set, 0, false, null, null);
+        new ClockAccount(
+            0, List.of(Provenance.ANY_NAMED_HOST), set, 0, false, null, null, List.of(), false);
     ledger
         .real
         .submit(new Command.ReportClock("set", "h", List.of(), null, 0, null, account))
