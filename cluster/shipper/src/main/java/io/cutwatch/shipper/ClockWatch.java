@@ -39,7 +39,10 @@ final class ClockWatch {
   private static final long LOOK_MILLIS = 100;
   private static final int RELEASED_KEPT = 100;
 
-  /** While too few answer, it dials one store more after each such wait. */
+  /**
+   * While too few answer, it dials one store more after each such wait. If all have fallen silent,
+   * it does so at each look, since pages will soon wait.
+   */
   private static final long WIDEN_MILLIS = 500;
 
   final String host;
@@ -270,7 +273,7 @@ final class ClockWatch {
     dialled = Math.max(TIMEKEEPERS, wanted.size());
     if (up == TIMEKEEPERS || timekeepers.links().isEmpty()) {
       widenAtMillis = clock.millis() + WIDEN_MILLIS;
-    } else if (clock.millis() >= widenAtMillis) {
+    } else if (clock.millis() >= widenAtMillis || (up == 0 && !links().isEmpty())) {
       widenAtMillis = clock.millis() + WIDEN_MILLIS;
       dialled++;
     }

@@ -228,12 +228,13 @@ class AbsentClocksTest extends ClockFixture {
     assertThat(clocks()).isEqualTo(before);
   }
 
-  @Test
-  void pagesGoOnWhileBothTimekeepersArePaused() {
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void pagesGoOnWhileTheFirstStoresArePaused(int paused) {
     Host host = new Host("one", 0).inRun();
     pass(10 * SECOND);
 
-    nodes.subList(0, 2).forEach(node -> node.paused = true);
+    nodes.subList(0, paused).forEach(node -> node.paused = true);
 
     for (int tick = 0; tick < 1_000; tick++) {
       pass(10_000);
