@@ -1,4 +1,5 @@
 import io.cutwatch.probe.Probe;
+import java.io.EOFException;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -33,7 +34,7 @@ final class Echo {
   public static void main(String[] arguments) throws Exception {
     var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), Integer.parseInt(arguments[1]));
     if (arguments[0].equals("server")) {
-      serve(address);
+      listen(address);
     } else {
       var slices = new Slices(arguments, 2);
       for (int i = 0; i < CLIENT_THREADS; i++) {
@@ -53,26 +54,39 @@ final class Echo {
     }
   }
 
-  private static void serve(InetSocketAddress address) throws IOException {
-    Selector selector = Selector.open();
+  /** It has a thread for each of its cores. */
+  private static void listen(InetSocketAddress address) throws IOException {
     ServerSocketChannel server = ServerSocketChannel.open().bind(address, 1000);
-    server.configureBlocking(false).register(selector, SelectionKey.OP_ACCEPT);
+    Selector[] selectors = new Selector[Runtime.getRuntime().availableProcessors()];
+    for (int i = 0; i < selectors.length; i++) {
+      Selector selector = selectors[i] = Selector.open();
+      new Thread(() -> serve(selector)).start();
+    }
+    for (int i = 0; ; i++) {
+      SocketChannel client = server.accept();
+      Selector selector = selectors[i % selectors.length];
+      client.configureBlocking(false).register(selector, SelectionKey.OP_READ, new Echo(client));
+      selector.wakeup();
+    }
+  }
+
+  private static void serve(Selector selector) {
     ByteBuffer buffer = ByteBuffer.allocateDirect(4096);
-    while (true) {
-      selector.select();
-      for (SelectionKey key : selector.selectedKeys()) {
-        if (key.attachment() instanceof Echo client) {
+    try {
+      while (true) {
+        selector.select();
+        for (SelectionKey key : selector.selectedKeys()) {
+          Echo client = (Echo) key.attachment();
           if (client.read(buffer.clear()) < 0) {
-            return;
+            throw new EOFException();
           }
           handle(client.channel.hashCode() & 63);
           client.write(buffer.flip());
-        } else {
-          SocketChannel client = server.accept();
-          client.configureBlocking(false).register(selector, SelectionKey.OP_READ, new Echo(client));
         }
+        selector.selectedKeys().clear();
       }
-      selector.selectedKeys().clear();
+    } catch (IOException loadHasEnded) {
+      Runtime.getRuntime().halt(0);
     }
   }
 

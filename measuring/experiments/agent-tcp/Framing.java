@@ -8,12 +8,16 @@ import java.nio.channels.SocketChannel;
  * the program, it makes one system call for each of the program's, and keeps none of its bytes.
  */
 final class Framing {
-  private static final int HEAD = Integer.BYTES + 16;
+  private static final int STAMP = 16;
+  private static final int HEAD = Integer.BYTES + STAMP;
+  private static final int MAX_PAYLOAD = 4096;
 
   private final Probe probe;
   private final SocketChannel channel;
-  private final ByteBuffer outHead = ByteBuffer.allocateDirect(HEAD).limit(0);
-  private final ByteBuffer inHead = ByteBuffer.allocateDirect(HEAD);
+  private final ByteBuffer outHead = ByteBuffer.allocate(HEAD).limit(0);
+  private final ByteBuffer inHead = ByteBuffer.allocate(HEAD);
+  private final ByteBuffer out = ByteBuffer.allocateDirect(HEAD + MAX_PAYLOAD);
+  private final ByteBuffer in = ByteBuffer.allocateDirect(HEAD + MAX_PAYLOAD);
   private int owed;
   private int awaited;
 
@@ -25,49 +29,47 @@ final class Framing {
   /** A frame that a short write has left open is filled first, under its old stamp. */
   int write(ByteBuffer bytes) throws IOException {
     if (owed == 0) {
-      owed = bytes.remaining();
+      owed = Math.min(bytes.remaining(), MAX_PAYLOAD);
       probe.stamp(outHead.clear().putInt(owed));
       outHead.flip();
     }
-    int limit = bytes.limit();
-    int start = bytes.position();
-    channel.write(new ByteBuffer[] {outHead, bytes.limit(Math.min(limit, start + owed))});
-    int written = bytes.limit(limit).position() - start;
+    int head = outHead.remaining();
+    int payload = Math.min(bytes.remaining(), owed);
+    out.clear().put(0, outHead, outHead.position(), head);
+    int sent = channel.write(out.put(head, bytes, bytes.position(), payload).limit(head + payload));
+    int written = Math.max(0, sent - head);
+    outHead.position(outHead.position() + sent - written);
+    bytes.position(bytes.position() + written);
     owed -= written;
     return written;
   }
 
   int read(ByteBuffer into) throws IOException {
     int start = into.position();
-    if (channel.read(new ByteBuffer[] {inHead, into}) < 0) {
+    if (channel.read(in.clear().limit(inHead.remaining() + Math.min(into.remaining(), MAX_PAYLOAD))) < 0) {
       return -1;
     }
-    int end = into.position();
-    int kept = start;
-    for (int at = start; ; ) {
-      while (inHead.hasRemaining() && at < end) {
-        inHead.put(into.get(at++));
-      }
+    for (in.flip(); in.hasRemaining(); ) {
       if (inHead.hasRemaining()) {
-        break;
+        move(inHead, inHead.remaining());
+        if (!inHead.hasRemaining()) {
+          awaited = inHead.flip().getInt();
+          probe.accept(inHead);
+        }
+      } else {
+        awaited -= move(into, awaited);
+        if (awaited == 0) {
+          inHead.clear();
+        }
       }
-      if (awaited == 0) {
-        awaited = inHead.flip().getInt();
-        probe.accept(inHead);
-      }
-      int count = Math.min(awaited, end - at);
-      if (kept != at) {
-        into.put(kept, into, at, count);
-      }
-      kept += count;
-      at += count;
-      awaited -= count;
-      if (awaited > 0) {
-        break;
-      }
-      inHead.clear();
     }
-    into.position(kept);
-    return kept - start;
+    return into.position() - start;
+  }
+
+  private int move(ByteBuffer to, int most) {
+    int count = Math.min(most, in.remaining());
+    to.put(to.position(), in, in.position(), count).position(to.position() + count);
+    in.position(in.position() + count);
+    return count;
   }
 }
