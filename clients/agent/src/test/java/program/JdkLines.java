@@ -91,8 +91,8 @@ final class JdkLines {
     }
 
     @Override
-    public void resetOnClose() throws IOException {
-      socket.setSoLinger(true, 0);
+    public int available() throws IOException {
+      return socket.getInputStream().available();
     }
   }
 
@@ -128,6 +128,11 @@ final class JdkLines {
         await(SelectionKey.OP_WRITE);
         channel.write(halves);
       }
+    }
+
+    @Override
+    public int available() throws IOException {
+      return channel.socket().getInputStream().available();
     }
 
     @Override

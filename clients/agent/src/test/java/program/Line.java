@@ -1,6 +1,7 @@
 package program;
 
 import java.io.IOException;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
@@ -24,7 +25,11 @@ interface Line {
     throw new UnsupportedOperationException();
   }
 
-  default void resetOnClose() throws IOException {
+  default int available() throws IOException {
+    throw new UnsupportedOperationException();
+  }
+
+  default Socket socket() {
     throw new UnsupportedOperationException();
   }
 

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.Map;
+import java.util.Random;
 
 /**
  * Takes and drops tokens, and talks on named lines. Each byte tells its place in the stream, which
@@ -42,15 +43,24 @@ public final class Peer {
       case "send" -> line.write(next(line, Integer.parseInt(words[2])));
       case "offer" -> sent.put(line, (long) line.offer(next(line, Integer.parseInt(words[2]))));
       case "fill" -> line.write(next(line, (int) (Long.parseLong(words[2]) - sent.get(line))));
+      case "ping", "pong" -> volley(line, words[0].equals("ping"), Integer.parseInt(words[2]));
+      case "scatter" -> scatter(line, Integer.parseInt(words[2]));
+      case "poll" -> {
+        while (line.available() != Integer.parseInt(words[2])) {
+          Thread.sleep(1);
+        }
+      }
       case "trickle" -> trickle(line, Integer.parseInt(words[2]));
       case "sendfile" -> sendFile(line, Integer.parseInt(words[2]));
       case "receive" -> receive(line, Integer.parseInt(words[2]));
       case "shutdown" -> line.shutdownOutput();
       case "close" -> line.close();
       case "reset" -> {
-        line.resetOnClose();
+        line.socket().setSoLinger(true, 0);
         line.close();
       }
+      case "inline" -> line.socket().setOOBInline(true);
+      case "urge" -> line.socket().sendUrgentData(next(line, 1)[0]);
       case "udp" -> new DatagramSocket(address(subject)).close();
       default -> throw new IllegalArgumentException(words[0]);
     }
@@ -87,6 +97,30 @@ public final class Peer {
     }
   }
 
+  private void volley(Line line, boolean begins, int rounds) throws Exception {
+    for (int turn = 0; turn < 2 * rounds; turn++) {
+      if (turn % 2 == 0 == begins) {
+        line.write(next(line, 3));
+      } else {
+        receive(line, 3);
+      }
+    }
+  }
+
+  /** Sends so many bytes, in writes of every order of size. */
+  private void scatter(Line line, int count) throws Exception {
+    var random = new Random(count);
+    for (int left = count; left > 0; ) {
+      int size = Math.min(left, size(random));
+      line.write(next(line, size));
+      left -= size;
+    }
+  }
+
+  private static int size(Random random) {
+    return 1 + random.nextInt(1 << random.nextInt(18));
+  }
+
   private void sendFile(Line line, int count) throws Exception {
     Path file = Files.write(Files.createTempFile("peer-", ""), next(line, count));
     try {
@@ -97,9 +131,10 @@ public final class Peer {
   }
 
   private void receive(Line line, int count) throws Exception {
+    var random = new Random(count);
     long at = received.getOrDefault(line, 0L);
     for (long end = at + count; at < end; ) {
-      byte[] bytes = new byte[(int) Math.min(end - at, 1 << 16)];
+      byte[] bytes = new byte[(int) Math.min(end - at, size(random))];
       int read = line.read(bytes);
       if (read < 0) {
         throw new EOFException();

@@ -25,6 +25,7 @@ class MissingStampsIT extends TwoPeers {
       try (Socket inward = proxy.accept()) {
         relay(inward, onward);
         relay(onward, inward);
+        makeBusy(client, server);
         handOver("up", client, "send line 5", server, "receive line 5");
         handOver("down", server, "send line 5", client, "receive line 5");
         race("too-early", client, server);
@@ -55,6 +56,7 @@ class MissingStampsIT extends TwoPeers {
     Jvm server = peer("server").does("listen " + (port + 1) + " nio");
     join(client, plain, "socket");
     join("onward", plain, port + 1, server, port + 1, "socket");
+    makeBusy(client, plain);
     client.does("take up", "drop up", "send line 9");
     plain.does("receive line 9", "send onward 9");
     server.does(
@@ -131,6 +133,31 @@ class MissingStampsIT extends TwoPeers {
     peers[0].does("trickle line 50", "take news", "drop news", "trickle line 50");
     peers[1].does("receive line 50", "trickle onward 50", "receive line 50", "trickle onward 50");
     peers[2].does("receive onward 100", "take news");
+    assertOutcome(0);
+  }
+
+  @Test
+  void anEndThatForbidsFramesGetsNoneAndSendsNone() throws Exception {
+    Jvm client = started(Jvm.of(run, "client", rules("frames: false"), Peer.class));
+    Jvm server = peer("server");
+    join(client, server, "socket");
+    makeBusy(client, server);
+    server.does("udp " + port);
+    handOver("up", client, "send line 1", server, "receive line 1");
+    handOver("down", server, "send line 1", client, "receive line 1");
+    assertOutcome(2);
+  }
+
+  @Test
+  void aStreamWithUrgentBytesInItStaysWhole() throws Exception {
+    Jvm client = peer("client");
+    Jvm server = peer("server");
+    join(client, server, "socket");
+    server.does("inline line");
+    client.does("send line 1", "urge line");
+    server.does("receive line 2");
+    makeBusy(client, server);
+    handOver("down", server, "send line 1", client, "receive line 1");
     assertOutcome(0);
   }
 

@@ -48,7 +48,7 @@ class TransportsIT extends TwoPeers {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"socket", "nio"})
+  @ValueSource(strings = {"socket", "nio", "netty-epoll"})
   void aNewerJdkCarriesCauses(String transport) throws Exception {
     Optional<Path> jdk;
     try (Stream<Path> all = Files.list(Jvm.OWN_JDK.getParent())) {
@@ -63,15 +63,39 @@ class TransportsIT extends TwoPeers {
 
   private void converse(Jvm client, Jvm server, String transport) throws Exception {
     join(client, server, transport);
-    handOver("greeting", server, "send line 1", client, "receive line 1");
-    handOver("request", client, "send line 100", server, "receive line 100");
-    handOver("large", server, "send line 8000000", client, "receive line 8000000");
-    race("after-large", server, client);
-    handOver("file", client, "sendfile line 8000000", server, "receive line 8000000");
-    handOver("after-file", client, "send line 1", server, "receive line 1");
-    race("early", client, server);
+    exchange("new", client, server);
     handOver("shutdown", client, "shutdown line", server, "receive line 1");
     handOver("close", server, "close line", client, "receive line 1");
-    assertOutcome(0, "after-large", "early");
+
+    join("line", client, port, server, port, transport);
+    makeBusy(client, server);
+    server.does("udp " + port); // From here on, only frames can carry a stamp.
+    exchange("busy", client, server);
+    assertOutcome(0, "new-after-large", "new-early", "busy-after-large", "busy-early");
+  }
+
+  private static void exchange(String age, Jvm client, Jvm server) throws IOException {
+    handOver(age + "-greeting", server, "send line 1", client, "receive line 1");
+    handOver(age + "-request", client, "send line 100", server, "receive line 100");
+    handOver(age + "-large", server, "send line 8000000", client, "receive line 8000000");
+    race(age + "-after-large", server, client);
+    handOver(age + "-file", client, "sendfile line 8000000", server, "receive line 8000000");
+    handOver(age + "-after-file", client, "send line 1", server, "receive line 1");
+    handOver(age + "-sizes", client, "scatter line 5000000", server, "receive line 5000000");
+    race(age + "-early", client, server);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"socket", "nio"})
+  void aBusyConnectionTellsExactlyWhatIsAvailable(String transport) throws Exception {
+    Jvm client = peer("client");
+    Jvm server = peer("server");
+    join(client, server, transport);
+    makeBusy(client, server);
+    client.does("take polled", "drop polled", "trickle line 7");
+    server.does("poll line 7", "take polled", "receive line 3", "poll line 4", "receive line 4");
+    server.does("poll line 0");
+    handOver("closed", client, "close line", server, "receive line 1");
+    assertOutcome(0);
   }
 }

@@ -73,6 +73,13 @@ abstract class TwoPeers {
     join("line", client, port, server, port, transport);
   }
 
+  /** Has the line take frames, if it can. */
+  static void makeBusy(Jvm client, Jvm server) throws IOException {
+    server.begin("pong line 200");
+    client.does("ping line 200");
+    assertThat(server.answer()).isEqualTo("ok");
+  }
+
   /** Has the giver hold the token and then signal, and the taker take it once it has heard. */
   static void handOver(String token, Jvm giver, String signal, Jvm taker, String hearing)
       throws IOException {

@@ -8,5 +8,6 @@ import java.util.List;
  *
  * @param ports the TCP ports whose connections carry causes
  * @param noticesPerSecond how many writes with no news may have a stamp sent for them
+ * @param frames whether a busy connection may take its stamps into its stream
  */
-public record Rules(List<Rule> rules, BitSet ports, int noticesPerSecond) {}
+public record Rules(List<Rule> rules, BitSet ports, int noticesPerSecond, boolean frames) {}

@@ -22,7 +22,7 @@ public final class RulesFile {
   private static final int MAX_PORT = 65_535;
   private static final Pattern PORTS = Pattern.compile("([0-9]{1,5})(?: *- *([0-9]{1,5}))?");
   private static final String SHAPE =
-      "expected a map with `rules`, `ports` or `notices-per-second`";
+      "expected a map with `rules`, `ports`, `frames` or `notices-per-second`";
   private static final String RULE_SHAPE = "expected a list of rules, such as `- raise: leader`";
 
   private final String file;
@@ -33,6 +33,8 @@ public final class RulesFile {
 
   /** About 1% of a core. See journal/agent.md. */
   private int noticesPerSecond = 2000;
+
+  private boolean frames = true;
 
   private RulesFile(String file, YamlEvents events) {
     this.file = file;
@@ -69,7 +71,7 @@ public final class RulesFile {
       throw InputFiles.refusal(file, 1, "there are no rules and no ports");
     }
     rules.forEach(this::checkAgainstOthers);
-    return new Rules(List.copyOf(rules), ports, noticesPerSecond);
+    return new Rules(List.copyOf(rules), ports, noticesPerSecond, frames);
   }
 
   /** Gives each name of a map, with its line, to a reader of its value. */
@@ -90,6 +92,7 @@ public final class RulesFile {
           Entry.read(file, line, name, events).each(RulesFile::ports).forEach(ports::or);
       case "notices-per-second" ->
           noticesPerSecond = Entry.read(file, line, name, events).one(RulesFile::rate);
+      case "frames" -> frames = Entry.read(file, line, name, events).one(RulesFile::truth);
       default -> throw InputFiles.refusal(file, line, SHAPE + ", not `" + name + "`");
     }
   }
@@ -125,6 +128,13 @@ public final class RulesFile {
     var some = new BitSet();
     some.set(first, last + 1);
     return some;
+  }
+
+  private static boolean truth(String text) {
+    if (!text.matches("true|True|TRUE|false|False|FALSE")) {
+      throw new BadInputException("expected true or false, not `" + text + "`");
+    }
+    return Boolean.parseBoolean(text);
   }
 
   private static int rate(String text) {

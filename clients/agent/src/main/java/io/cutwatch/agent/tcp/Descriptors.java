@@ -4,6 +4,7 @@ import static java.lang.invoke.MethodType.methodType;
 
 import java.io.FileDescriptor;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodHandles.Lookup;
@@ -12,11 +13,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Asks the JDK or Netty about a socket. The packages that it reaches into must be open. */
 final class Descriptors {
-  private static final int IOVEC_BYTES = 2 * Long.BYTES;
   private static final MethodHandle NUMBER;
   private static final MethodHandle LOCAL_ADDRESS;
   private static final MethodHandle REMOTE_ADDRESS;
-  private static final MethodHandle LONG_AT;
+  private static final MethodHandle SET_NUMBER;
 
   private static final ClassValue<MethodHandle> NETTYS_NUMBER =
       new ClassValue<>() {
@@ -39,11 +39,7 @@ final class Descriptors {
       var address = methodType(InetSocketAddress.class, FileDescriptor.class);
       LOCAL_ADDRESS = within(net).findStatic(net, "localAddress", address);
       REMOTE_ADDRESS = within(net).findStatic(net, "remoteAddress", address);
-      Class<?> unsafe = Class.forName("jdk.internal.misc.Unsafe");
-      LONG_AT =
-          within(unsafe)
-              .findVirtual(unsafe, "getLong", methodType(long.class, long.class))
-              .bindTo(unsafe.getMethod("getUnsafe").invoke(null));
+      SET_NUMBER = within(FileDescriptor.class).findSetter(FileDescriptor.class, "fd", int.class);
     } catch (ReflectiveOperationException e) {
       throw new IllegalStateException(e);
     }
@@ -51,15 +47,19 @@ final class Descriptors {
 
   private Descriptors() {}
 
-  private static Lookup within(Class<?> type) throws IllegalAccessException {
+  static Lookup within(Class<?> type) throws IllegalAccessException {
     return MethodHandles.privateLookupIn(type, MethodHandles.lookup());
   }
 
   /** It is negative once the JDK has closed the socket. */
-  static int number(Object socket) throws Throwable {
-    return socket instanceof FileDescriptor descriptor
-        ? (int) NUMBER.invokeExact(descriptor)
-        : (int) NETTYS_NUMBER.get(socket.getClass()).invokeExact(socket);
+  static int number(Object socket) {
+    try {
+      return socket instanceof FileDescriptor descriptor
+          ? (int) NUMBER.invokeExact(descriptor)
+          : (int) NETTYS_NUMBER.get(socket.getClass()).invokeExact(socket);
+    } catch (Throwable e) {
+      throw new UncheckedIOException(JdkStream.rethrown(e));
+    }
   }
 
   static @Nullable InetSocketAddress local(Object socket) throws Throwable {
@@ -82,11 +82,13 @@ final class Descriptors {
     }
   }
 
-  static long lengthOfIovecs(long address, int count) throws Throwable {
-    long length = 0;
-    for (long i = 0; i < count; i++) {
-      length += (long) LONG_AT.invokeExact(address + i * IOVEC_BYTES + Long.BYTES);
+  /** Netty's sockets are read and written through a descriptor of the JDK's with their number. */
+  static FileDescriptor ofJdk(Object socket) throws Throwable {
+    if (socket instanceof FileDescriptor descriptor) {
+      return descriptor;
     }
-    return length;
+    var twin = new FileDescriptor();
+    SET_NUMBER.invokeExact(twin, number(socket));
+    return twin;
   }
 }

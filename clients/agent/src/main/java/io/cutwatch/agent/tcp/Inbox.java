@@ -2,6 +2,7 @@ package io.cutwatch.agent.tcp;
 
 import java.net.SocketAddress;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** The notices of one connection whose bytes the program has not yet read. Not thread-safe. */
@@ -28,6 +29,9 @@ final class Inbox {
   private long coveredUntil;
   private boolean hasBeenHeard;
   private boolean isClosed;
+  private volatile boolean wasHeardFromTheStart;
+  private volatile @Nullable Notice offer;
+  private volatile @Nullable Notice acceptance;
   private volatile @Nullable SocketAddress agent;
 
   Inbox(Flow flow) {
@@ -37,6 +41,17 @@ final class Inbox {
   /** Where the sender's agent takes notices. Any thread may ask. */
   @Nullable SocketAddress agent() {
     return agent;
+  }
+
+  /** The latest, if both ends are known to count from the same byte. Any thread may ask. */
+  @Nullable Notice offer() {
+    return wasHeardFromTheStart ? offer : null;
+  }
+
+  /** Any thread may ask. */
+  boolean hasAccepted(byte[] token) {
+    Notice latest = acceptance;
+    return latest != null && Arrays.equals(latest.stamp(), token);
   }
 
   boolean isFrom(long someSender) {
@@ -52,6 +67,7 @@ final class Inbox {
     waiting.clear();
     shutdown = null;
     close = null;
+    offer = null;
     lastStart = 0;
     sender = newSender;
     agent = itsAgent;
@@ -76,6 +92,12 @@ final class Inbox {
       shutdown = notice;
     } else if (notice.kind() == Notice.Kind.CLOSE) {
       close = notice;
+    } else if (notice.kind() == Notice.Kind.ACCEPTANCE) {
+      acceptance = notice;
+    } else if (notice.kind() == Notice.Kind.OFFER) {
+      Notice latest = offer;
+      boolean isNewer = latest == null || notice.start() > latest.start();
+      offer = isNewer && notice.stamp().length == Frames.TOKEN_BYTES ? notice : latest;
     } else if (hasRoom
         && !isClosed
         && waiting.size() < MAX_WAITING
@@ -94,6 +116,9 @@ final class Inbox {
       stamp = notice.stamp();
       hops = Math.max(hops, notice.hops());
       coveredUntil = notice.end();
+      if (notice.start() == 0) {
+        wasHeardFromTheStart = true;
+      }
     }
     boolean isWhole = offset <= coveredUntil;
     if (stamp == null) {

@@ -17,9 +17,13 @@ public final class News {
     add(HOPS);
   }
 
-  synchronized void add(int hops) {
-    lastWithHops[hops] = edition + 1;
-    edition = lastWithHops[hops];
+  void add(int hops) {
+    if (hops > 0) {
+      synchronized (this) {
+        lastWithHops[hops] = edition + 1;
+        edition = lastWithHops[hops];
+      }
+    }
   }
 
   long edition() {

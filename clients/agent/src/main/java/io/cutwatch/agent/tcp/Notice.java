@@ -26,7 +26,11 @@ record Notice(Kind kind, Flow flow, long sender, int hops, long start, long end,
     GREETING,
     BYTES,
     SHUTDOWN,
-    CLOSE
+    CLOSE,
+    /** To begin {@link Frames} at the start. The stamp's place has their token. */
+    OFFER,
+    /** Of the other direction's offer, with its token. */
+    ACCEPTANCE
   }
 
   @SuppressWarnings("EnumOrdinal")

@@ -1,20 +1,26 @@
 package io.cutwatch.agent.tcp;
 
 import io.cutwatch.agent.hooks.SocketHook;
+import java.io.IOException;
+import java.lang.annotation.Retention;
+import java.lang.annotation.RetentionPolicy;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channel;
 import net.bytebuddy.asm.Advice.Argument;
+import net.bytebuddy.asm.Advice.Enter;
 import net.bytebuddy.asm.Advice.FieldValue;
 import net.bytebuddy.asm.Advice.OnMethodEnter;
 import net.bytebuddy.asm.Advice.OnMethodExit;
+import net.bytebuddy.asm.Advice.OnNonDefaultValue;
 import net.bytebuddy.asm.Advice.Return;
 import net.bytebuddy.asm.Advice.This;
 import net.bytebuddy.asm.Advice.Thrown;
 
 /** The code that is copied into the JDK's sockets, and into Netty's native ones. */
+@SuppressWarnings("UnusedVariable") // An assignment to a parameter changes the woven method's.
 final class SocketAdvice {
   /** A state of {@code NioSocketImpl}. */
   private static final int CONNECTED = 3;
@@ -24,43 +30,111 @@ final class SocketAdvice {
 
   private SocketAdvice() {}
 
+  /** The method's argument that is a descriptor of the JDK, or else the object itself. */
+  @Retention(RetentionPolicy.RUNTIME)
+  @interface Descriptor {}
+
   interface Read {
-    @OnMethodExit(onThrowable = Throwable.class)
-    static void exit(@Argument(0) Object socket, @Return long read, @Thrown Throwable thrown) {
-      SocketHook.instance.afterRead(socket, read, thrown);
+    @OnMethodEnter(skipOn = OnNonDefaultValue.class)
+    static long enter(@Descriptor Object socket, @Argument(1) long at, @Argument(2) int count)
+        throws IOException {
+      return SocketHook.instance.beforeRead(socket, at, count);
+    }
+  }
+
+  interface ScatteringRead {
+    @OnMethodEnter(skipOn = OnNonDefaultValue.class)
+    static long enter(@Descriptor Object socket, @Argument(1) long at, @Argument(2) int count)
+        throws IOException {
+      return SocketHook.instance.beforeScatteringRead(socket, at, count);
     }
   }
 
   interface Write {
-    @OnMethodEnter
-    static void enter(@Argument(0) Object socket, @Argument(2) int length) {
-      SocketHook.instance.beforeWrite(socket, length);
-    }
-
-    @OnMethodExit(onThrowable = Throwable.class)
-    static void exit(@Argument(0) Object socket, @Return long count, @Thrown Throwable thrown) {
-      SocketHook.instance.afterWrite(socket, count, thrown);
+    @OnMethodEnter(skipOn = OnNonDefaultValue.class)
+    static long enter(@Descriptor Object socket, @Argument(1) long at, @Argument(2) int count)
+        throws IOException {
+      return SocketHook.instance.beforeWrite(socket, at, count);
     }
   }
 
   interface GatheringWrite {
-    @OnMethodEnter
-    static void enter(@Argument(0) Object socket, @Argument(1) long at, @Argument(2) int count) {
-      SocketHook.instance.beforeGatheringWrite(socket, at, count);
+    @OnMethodEnter(skipOn = OnNonDefaultValue.class)
+    static long enter(@Descriptor Object socket, @Argument(1) long at, @Argument(2) int count)
+        throws IOException {
+      return SocketHook.instance.beforeGatheringWrite(socket, at, count);
+    }
+  }
+
+  interface AfterRead {
+    @OnMethodExit(onThrowable = Throwable.class)
+    static void exit(
+        @Descriptor Object socket,
+        @Enter long instead,
+        @Return(readOnly = false) int count,
+        @Thrown Throwable thrown) {
+      count = (int) SocketHook.instance.afterRead(socket, instead, count, thrown);
+    }
+  }
+
+  interface AfterLongRead {
+    @OnMethodExit(onThrowable = Throwable.class)
+    static void exit(
+        @Descriptor Object socket,
+        @Enter long instead,
+        @Return(readOnly = false) long count,
+        @Thrown Throwable thrown) {
+      count = SocketHook.instance.afterRead(socket, instead, count, thrown);
+    }
+  }
+
+  interface AfterWrite {
+    @OnMethodExit(onThrowable = Throwable.class)
+    static void exit(
+        @Descriptor Object socket,
+        @Enter long instead,
+        @Return(readOnly = false) int count,
+        @Thrown Throwable thrown) {
+      count = (int) SocketHook.instance.afterWrite(socket, instead, count, thrown);
+    }
+  }
+
+  interface AfterLongWrite {
+    @OnMethodExit(onThrowable = Throwable.class)
+    static void exit(
+        @Descriptor Object socket,
+        @Enter long instead,
+        @Return(readOnly = false) long count,
+        @Thrown Throwable thrown) {
+      count = SocketHook.instance.afterWrite(socket, instead, count, thrown);
     }
   }
 
   /** The descriptor may be a file's. Only a socket has an address, and so a named port. */
   interface SendFile {
     @OnMethodEnter
-    static void enter(@SocketWeaver.LastArgument Object socket, @Argument(1) int length) {
-      SocketHook.instance.beforeWrite(socket, length);
+    static long enter(@Descriptor Object socket, @Argument(value = 1, readOnly = false) int length)
+        throws IOException {
+      length = (int) SocketHook.instance.beforeSendFile(socket, length);
+      return 0;
     }
+  }
 
-    @OnMethodExit(onThrowable = Throwable.class)
-    static void exit(
-        @SocketWeaver.LastArgument Object socket, @Return long count, @Thrown Throwable thrown) {
-      SocketHook.instance.afterWrite(socket, count, thrown);
+  interface Available {
+    @OnMethodExit
+    static void exit(@FieldValue("fd") Object socket, @Return(readOnly = false) int count)
+        throws IOException {
+      count = SocketHook.instance.afterAvailable(socket, count);
+    }
+  }
+
+  /** Urgent bytes then come in the stream, and their writer does not count them. */
+  interface UrgentInline {
+    @OnMethodEnter
+    static void enter(@Argument(0) boolean isOn) {
+      if (isOn) {
+        SocketHook.instance.forbidFrames();
+      }
     }
   }
 
@@ -127,50 +201,101 @@ final class SocketAdvice {
   }
 
   interface NettyRead {
-    @OnMethodExit(onThrowable = Throwable.class)
-    static void exit(@This Object socket, @Return long read, @Thrown Throwable thrown) {
-      SocketHook.instance.afterRead(socket, read, thrown);
+    @OnMethodEnter(skipOn = OnNonDefaultValue.class)
+    static long enter(
+        @Descriptor Object socket, @Argument(0) long at, @Argument(1) int from, @Argument(2) int to)
+        throws IOException {
+      return SocketHook.instance.beforeRead(socket, at + from, to - from);
+    }
+  }
+
+  interface NettyBufferRead {
+    @OnMethodEnter(skipOn = OnNonDefaultValue.class)
+    static long enter(
+        @Descriptor Object socket,
+        @Argument(0) ByteBuffer buffer,
+        @Argument(1) int from,
+        @Argument(2) int to)
+        throws IOException {
+      return SocketHook.instance.beforeRead(
+          socket, SocketHook.instance.addressOf(buffer) + from, to - from);
     }
   }
 
   interface NettyWrite {
-    @OnMethodEnter
-    static void enter(@This Object socket, @Argument(1) int position, @Argument(2) int limit) {
-      SocketHook.instance.beforeWrite(socket, (long) limit - position);
+    @OnMethodEnter(skipOn = OnNonDefaultValue.class)
+    static long enter(
+        @Descriptor Object socket, @Argument(0) long at, @Argument(1) int from, @Argument(2) int to)
+        throws IOException {
+      return SocketHook.instance.beforeWrite(socket, at + from, to - from);
     }
+  }
 
-    @OnMethodExit(onThrowable = Throwable.class)
-    static void exit(@This Object socket, @Return long count, @Thrown Throwable thrown) {
-      SocketHook.instance.afterWrite(socket, count, thrown);
+  interface NettyBufferWrite {
+    @OnMethodEnter(skipOn = OnNonDefaultValue.class)
+    static long enter(
+        @Descriptor Object socket,
+        @Argument(0) ByteBuffer buffer,
+        @Argument(1) int from,
+        @Argument(2) int to)
+        throws IOException {
+      return SocketHook.instance.beforeWrite(
+          socket, SocketHook.instance.addressOf(buffer) + from, to - from);
     }
   }
 
   interface NettyGatheringWrite {
-    @OnMethodEnter
-    static void enter(@This Object socket, @Argument(0) long at, @Argument(1) int count) {
-      SocketHook.instance.beforeGatheringWrite(socket, at, count);
+    @OnMethodEnter(skipOn = OnNonDefaultValue.class)
+    static long enter(@Descriptor Object socket, @Argument(0) long at, @Argument(1) int count)
+        throws IOException {
+      return SocketHook.instance.beforeGatheringWrite(socket, at, count);
     }
   }
 
   interface NettyBuffersWrite {
-    @OnMethodEnter
-    static void enter(
-        @This Object socket,
+    @OnMethodEnter(skipOn = OnNonDefaultValue.class)
+    static long enter(
+        @Descriptor Object socket,
         @Argument(0) ByteBuffer[] buffers,
         @Argument(1) int first,
-        @Argument(2) int count) {
-      long length = 0;
-      for (int i = first; i < first + count; i++) {
-        length += buffers[i].remaining();
-      }
-      SocketHook.instance.beforeWrite(socket, length);
+        @Argument(2) int count)
+        throws IOException {
+      return SocketHook.instance.beforeWrite(socket, buffers, first, count);
     }
   }
 
   interface NettySendFile {
     @OnMethodEnter
-    static void enter(@This Object socket, @Argument(3) long length) {
-      SocketHook.instance.beforeWrite(socket, length);
+    static long enter(@This Object socket, @Argument(value = 3, readOnly = false) long length)
+        throws IOException {
+      length = SocketHook.instance.beforeSendFile(socket, length);
+      return 0;
+    }
+  }
+
+  /** Bytes that go with the handshake are not counted. */
+  interface NettyFastOpen {
+    @OnMethodEnter
+    static void enter(@Argument(5) boolean isFastOpen) {
+      if (isFastOpen) {
+        SocketHook.instance.forbidFrames();
+      }
+    }
+  }
+
+  interface NettyGatheringFastOpen {
+    @OnMethodEnter
+    static void enter(@Argument(4) boolean isFastOpen) {
+      if (isFastOpen) {
+        SocketHook.instance.forbidFrames();
+      }
+    }
+  }
+
+  interface NettySplice {
+    @OnMethodEnter
+    static void enter() {
+      SocketHook.instance.goBlind("it uses Netty's spliceTo");
     }
   }
 

@@ -2,43 +2,56 @@ package io.cutwatch.agent.tcp;
 
 import static net.bytebuddy.matcher.ElementMatchers.isNative;
 import static net.bytebuddy.matcher.ElementMatchers.named;
-import static net.bytebuddy.matcher.ElementMatchers.namedOneOf;
 import static net.bytebuddy.matcher.ElementMatchers.not;
 import static net.bytebuddy.matcher.ElementMatchers.takesArguments;
 
 import io.cutwatch.agent.hooks.SocketHook;
 import io.cutwatch.agent.rules.Rules;
+import io.cutwatch.agent.tcp.SocketAdvice.AfterLongRead;
+import io.cutwatch.agent.tcp.SocketAdvice.AfterLongWrite;
+import io.cutwatch.agent.tcp.SocketAdvice.AfterRead;
+import io.cutwatch.agent.tcp.SocketAdvice.AfterWrite;
+import io.cutwatch.agent.tcp.SocketAdvice.Available;
 import io.cutwatch.agent.tcp.SocketAdvice.Bind;
 import io.cutwatch.agent.tcp.SocketAdvice.ChannelClose;
 import io.cutwatch.agent.tcp.SocketAdvice.ChannelShutdown;
 import io.cutwatch.agent.tcp.SocketAdvice.Connect;
 import io.cutwatch.agent.tcp.SocketAdvice.DatagramBind;
 import io.cutwatch.agent.tcp.SocketAdvice.GatheringWrite;
+import io.cutwatch.agent.tcp.SocketAdvice.NettyBufferRead;
+import io.cutwatch.agent.tcp.SocketAdvice.NettyBufferWrite;
 import io.cutwatch.agent.tcp.SocketAdvice.NettyBuffersWrite;
 import io.cutwatch.agent.tcp.SocketAdvice.NettyClose;
 import io.cutwatch.agent.tcp.SocketAdvice.NettyConnect;
+import io.cutwatch.agent.tcp.SocketAdvice.NettyFastOpen;
+import io.cutwatch.agent.tcp.SocketAdvice.NettyGatheringFastOpen;
 import io.cutwatch.agent.tcp.SocketAdvice.NettyGatheringWrite;
 import io.cutwatch.agent.tcp.SocketAdvice.NettyListen;
 import io.cutwatch.agent.tcp.SocketAdvice.NettyRead;
 import io.cutwatch.agent.tcp.SocketAdvice.NettySendFile;
 import io.cutwatch.agent.tcp.SocketAdvice.NettyShutdown;
+import io.cutwatch.agent.tcp.SocketAdvice.NettySplice;
 import io.cutwatch.agent.tcp.SocketAdvice.NettyWrite;
 import io.cutwatch.agent.tcp.SocketAdvice.Read;
+import io.cutwatch.agent.tcp.SocketAdvice.ScatteringRead;
 import io.cutwatch.agent.tcp.SocketAdvice.SendFile;
 import io.cutwatch.agent.tcp.SocketAdvice.SocketClose;
 import io.cutwatch.agent.tcp.SocketAdvice.SocketShutdown;
+import io.cutwatch.agent.tcp.SocketAdvice.UrgentInline;
 import io.cutwatch.agent.tcp.SocketAdvice.Write;
 import io.cutwatch.agent.weaving.Weaving;
 import io.cutwatch.probe.Probe;
-import java.lang.annotation.Retention;
-import java.lang.annotation.RetentionPolicy;
+import java.io.FileDescriptor;
 import java.lang.instrument.ClassFileTransformer;
 import java.lang.instrument.Instrumentation;
+import java.lang.invoke.MethodHandles;
 import java.security.ProtectionDomain;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
 import net.bytebuddy.asm.Advice;
+import net.bytebuddy.asm.Advice.OffsetMapping.Target.ForVariable;
 import net.bytebuddy.asm.AsmVisitorWrapper;
 import net.bytebuddy.description.method.MethodDescription;
 import net.bytebuddy.description.method.ParameterDescription;
@@ -52,6 +65,7 @@ public final class SocketWeaver implements ClassFileTransformer {
   // Libraries often have a copy of Netty in a package of their own.
   private static final String NETTY_DESCRIPTOR = ".channel.unix.FileDescriptor";
   private static final String NETTY_SOCKET = ".channel.unix.Socket";
+  private static final String NETTY_EPOLL_CHANNEL = ".channel.epoll.AbstractEpollStreamChannel";
   private static final String NETTY_LINUX_SOCKET = ".channel.epoll.LinuxSocket";
 
   /** The ends of the names of sockets whose reads pass no hook. */
@@ -75,20 +89,27 @@ public final class SocketWeaver implements ClassFileTransformer {
     }
   }
 
-  @Retention(RetentionPolicy.RUNTIME)
-  @interface LastArgument {}
-
   private SocketWeaver(Sockets sockets) {
     this.sockets = sockets;
   }
 
   public static void install(Instrumentation jvm, Rules rules, Probe probe, News news) {
-    for (String name : List.of("java.io", "sun.nio.ch", "jdk.internal.misc")) {
+    for (String name : List.of("java.io", "sun.nio.ch", "java.nio")) {
       Weaving.open(jvm, Object.class.getModule(), name);
     }
     var budget = new Budget(rules.noticesPerSecond(), System.nanoTime());
-    var sockets = new Sockets(rules.ports(), new Connection.Shared(probe, news, budget));
+    var sockets =
+        new Sockets(
+            rules.ports(),
+            new Connection.Shared(probe, news, budget, new AtomicBoolean(rules.frames())));
     SocketHook.instance = sockets;
+    try {
+      MethodHandles.lookup().ensureInitialized(Descriptors.class);
+      MethodHandles.lookup().ensureInitialized(JdkStream.class);
+    } catch (IllegalAccessException | LinkageError e) {
+      sockets.goBlind("this JDK's sockets are unknown: " + e.getCause());
+      return;
+    }
     var weaver = new SocketWeaver(sockets);
     // A class that is loaded while a transformer runs is not shown to it, so load them all first.
     for (Patch patch : weaver.patches) {
@@ -105,15 +126,22 @@ public final class SocketWeaver implements ClassFileTransformer {
   }
 
   private static List<Patch> patches() {
+    // The second is its name in newer JDKs.
     var sendFile =
-        Runtime.version().feature() < 22
-            ? "transferToDirectlyInternal"
-            : "transferToFileDescriptor";
+        named("transferToDirectlyInternal")
+            .<MethodDescription>or(named("transferToFileDescriptor"));
     return List.of(
-        new Patch(JDK + "SocketDispatcher", namedOneOf("read", "readv"), Read.class),
-        new Patch(JDK + "SocketDispatcher", named("write"), Write.class),
-        new Patch(JDK + "SocketDispatcher", named("writev"), GatheringWrite.class, Write.class),
-        new Patch(JDK + "FileChannelImpl", named(sendFile), SendFile.class),
+        new Patch(JDK + "SocketDispatcher", named("read"), Read.class, AfterRead.class),
+        new Patch(
+            JDK + "SocketDispatcher", named("readv"), ScatteringRead.class, AfterLongRead.class),
+        new Patch(JDK + "SocketDispatcher", named("write"), Write.class, AfterWrite.class),
+        new Patch(
+            JDK + "SocketDispatcher", named("writev"), GatheringWrite.class, AfterLongWrite.class),
+        new Patch(JDK + "FileChannelImpl", sendFile, SendFile.class, AfterLongWrite.class),
+        new Patch(JDK + "NioSocketImpl", named("available"), Available.class),
+        new Patch(JDK + "SocketChannelImpl", named("available"), Available.class),
+        new Patch(JDK + "SocketAdaptor", named("setOOBInline"), UrgentInline.class),
+        new Patch("java.net.Socket", named("setOOBInline"), UrgentInline.class),
         new Patch(JDK + "Net", taking("connect", 4), Connect.class),
         new Patch(JDK + "Net", taking("bind", 4), Bind.class),
         new Patch(JDK + "DatagramChannelImpl", named("bind"), DatagramBind.class),
@@ -126,22 +154,31 @@ public final class SocketWeaver implements ClassFileTransformer {
             JDK + "AsynchronousSocketChannelImpl", named("shutdownOutput"), ChannelShutdown.class),
         new Patch(
             JDK + "UnixAsynchronousSocketChannelImpl", named("implClose"), ChannelClose.class),
-        new Patch(NETTY_DESCRIPTOR, namedOneOf("read", "readAddress"), NettyRead.class),
-        new Patch(NETTY_DESCRIPTOR, namedOneOf("write", "writeAddress"), NettyWrite.class),
-        new Patch(NETTY_DESCRIPTOR, named("writev"), NettyBuffersWrite.class, NettyWrite.class),
+        new Patch(NETTY_DESCRIPTOR, named("read"), NettyBufferRead.class, AfterRead.class),
+        new Patch(NETTY_DESCRIPTOR, named("readAddress"), NettyRead.class, AfterRead.class),
+        new Patch(NETTY_DESCRIPTOR, named("write"), NettyBufferWrite.class, AfterWrite.class),
+        new Patch(NETTY_DESCRIPTOR, named("writeAddress"), NettyWrite.class, AfterWrite.class),
+        new Patch(NETTY_DESCRIPTOR, named("writev"), NettyBuffersWrite.class, AfterLongWrite.class),
         new Patch(
             NETTY_DESCRIPTOR,
             named("writevAddresses"),
             NettyGatheringWrite.class,
-            NettyWrite.class),
+            AfterLongWrite.class),
         new Patch(NETTY_DESCRIPTOR, named("close"), NettyClose.class),
-        new Patch(NETTY_SOCKET, namedOneOf("recv", "recvAddress"), NettyRead.class),
-        new Patch(NETTY_SOCKET, namedOneOf("send", "sendAddress"), NettyWrite.class),
+        new Patch(NETTY_SOCKET, named("recv"), NettyBufferRead.class, AfterRead.class),
+        new Patch(NETTY_SOCKET, named("recvAddress"), NettyRead.class, AfterRead.class),
+        new Patch(NETTY_SOCKET, named("send"), NettyBufferWrite.class, AfterWrite.class),
+        new Patch(NETTY_SOCKET, named("sendAddress"), NettyWrite.class, AfterWrite.class),
+        new Patch(NETTY_EPOLL_CHANNEL, named("spliceTo"), NettySplice.class),
+        new Patch(NETTY_SOCKET, taking("sendTo", 6), NettyFastOpen.class),
+        new Patch(NETTY_SOCKET, taking("sendToAddress", 6), NettyFastOpen.class),
+        new Patch(NETTY_SOCKET, taking("sendToAddresses", 5), NettyGatheringFastOpen.class),
         new Patch(NETTY_SOCKET, named("connect"), NettyConnect.class),
         new Patch(NETTY_SOCKET, named("bind"), DatagramBind.class),
         new Patch(NETTY_SOCKET, named("listen"), NettyListen.class),
         new Patch(NETTY_SOCKET, taking("shutdown", 2), NettyShutdown.class),
-        new Patch(NETTY_LINUX_SOCKET, named("sendFile"), NettySendFile.class, NettyWrite.class));
+        new Patch(
+            NETTY_LINUX_SOCKET, named("sendFile"), NettySendFile.class, AfterLongWrite.class));
   }
 
   private static ElementMatcher<MethodDescription> taking(String name, int arguments) {
@@ -184,7 +221,7 @@ public final class SocketWeaver implements ClassFileTransformer {
         throw new IllegalStateException("it has no method " + patch.methods);
       }
       Advice.WithCustomMapping advice =
-          Advice.withCustomMapping().bind(LastArgument.class, lastArgument());
+          Advice.withCustomMapping().bind(SocketAdvice.Descriptor.class, descriptor());
       changes.add(
           (patch.enter == patch.exit ? advice.to(patch.enter) : advice.to(patch.enter, patch.exit))
               .on(methods));
@@ -192,11 +229,14 @@ public final class SocketWeaver implements ClassFileTransformer {
     return classes.weave(name, changes);
   }
 
-  private static Advice.OffsetMapping lastArgument() {
+  private static Advice.OffsetMapping descriptor() {
     return (type, method, assigner, arguments, sort) -> {
-      ParameterDescription last = method.getParameters().get(method.getParameters().size() - 1);
-      return new Advice.OffsetMapping.Target.ForVariable.ReadOnly(
-          last.getType(), arguments.argument(last.getOffset()));
+      for (ParameterDescription each : method.getParameters()) {
+        if (each.getType().represents(FileDescriptor.class)) {
+          return new ForVariable.ReadOnly(each.getType(), arguments.argument(each.getOffset()));
+        }
+      }
+      return new ForVariable.ReadOnly(type, arguments.argument(0));
     };
   }
 }

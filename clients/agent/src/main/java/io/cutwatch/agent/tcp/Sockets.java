@@ -1,53 +1,36 @@
 package io.cutwatch.agent.tcp;
 
 import io.cutwatch.agent.hooks.SocketHook;
+import io.cutwatch.agent.tcp.SocketTable.Slot;
 import io.cutwatch.agent.weaving.Console;
+import java.io.FileDescriptor;
+import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Takes every socket's calls to its connection. Nothing that goes wrong reaches the program. */
+/** Takes every socket's calls to its connection. Only the kernel's errors reach the program. */
 final class Sockets extends SocketHook {
   private final BitSet ports;
   private final Connection.Shared shared;
   private final Mailboxes mailboxes;
-  private volatile Slot[] byDescriptor = new Slot[1024];
+  private final SocketTable table;
   private volatile boolean isBlind;
-
-  /** What is known of the socket that last had a descriptor. */
-  private static final class Slot {
-    final Object socket;
-
-    /** Null unless the program has connected it to a named port. */
-    @Nullable InetSocketAddress server;
-
-    /** Null with a named port, if the connection can have no notices. */
-    @Nullable Connection connection;
-
-    volatile Use use = Use.UNKNOWN;
-    volatile boolean isClosed;
-
-    Slot(Object socket) {
-      this.socket = socket;
-    }
-  }
-
-  private enum Use {
-    UNKNOWN,
-    NAMED,
-    IGNORED
-  }
 
   Sockets(BitSet ports, Connection.Shared shared) {
     this.ports = ports;
     this.shared = shared;
     mailboxes = new Mailboxes(shared.probe().runId());
+    table = new SocketTable(ports, shared, mailboxes);
   }
 
-  /** For when some reads may go unseen. Every later change of a flag then follows a doubt. */
-  void goBlind(Object cause) {
+  @Override
+  public void goBlind(Object cause) {
+    forbidFrames();
     shared.probe().acceptLostFromNowOn();
     if (!isBlind) {
       isBlind = true;
@@ -77,71 +60,144 @@ final class Sockets extends SocketHook {
   @Override
   public void beforeConnect(Object socket, SocketAddress remote) {
     try {
-      Slot slot = slotOf(socket);
-      if (slot == null) {
-        return;
-      }
-      if (remote instanceof InetSocketAddress server && ports.get(server.getPort())) {
-        slot.server = server;
-        slot.use = Use.UNKNOWN;
-        Mailbox mailbox = mailboxes.forConnecting();
-        if (mailbox != null) {
-          mailbox.send(Notice.GREETING, server);
-        }
-      } else {
-        slot.use = Use.IGNORED;
-      }
+      table.beforeConnect(socket, remote);
     } catch (Throwable e) {
       goBlind(e);
     }
   }
 
   @Override
-  public void beforeWrite(Object socket, long length) {
+  public void forbidFrames() {
+    shared.mayFrame().set(false);
+  }
+
+  @Override
+  public long addressOf(ByteBuffer direct) throws IOException {
+    return direct.isDirect() ? JdkStream.addressOf(direct) - direct.position() : 0;
+  }
+
+  @Override
+  public long beforeWrite(Object socket, long address, int length) throws IOException {
+    Connection framed = framedForWriting(socket, length, true);
+    return framed == null
+        ? 0
+        : result(framed.out.writeFrames(framed.stream.offer(address), length));
+  }
+
+  @Override
+  public long beforeGatheringWrite(Object socket, long address, int count) throws IOException {
+    Connection connection = table.known(socket);
+    if (connection != null && connection.out.isWritingFrames()) {
+      return 0;
+    }
+    ByteBuffer parts = JdkStream.iovecsAt(address, count);
+    Connection framed = framedForWriting(socket, JdkStream.lengthOf(parts), true);
+    if (framed == null) {
+      return 0;
+    }
+    long length = JdkStream.lengthOf(JdkStream.withRoomForAHead(parts));
+    return result(framed.out.writeFrames(framed.stream.offer(parts), length));
+  }
+
+  @Override
+  public long beforeWrite(Object socket, ByteBuffer[] buffers, int first, int count)
+      throws IOException {
+    List<ByteBuffer> parts =
+        Arrays.stream(buffers, first, first + count).filter(ByteBuffer::hasRemaining).toList();
+    Connection framed =
+        framedForWriting(socket, parts.stream().mapToLong(ByteBuffer::remaining).sum(), true);
+    if (framed == null) {
+      return 0;
+    }
+    ByteBuffer part = parts.get(0); // Netty writes the others next.
+    return result(
+        framed.out.writeFrames(framed.stream.offer(JdkStream.addressOf(part)), part.remaining()));
+  }
+
+  @Override
+  public long beforeSendFile(Object socket, long length) throws IOException {
+    long most = Math.min(length, Integer.MAX_VALUE);
+    Connection framed = framedForWriting(socket, length, false);
+    return framed == null ? length : framed.out.openFrame(most);
+  }
+
+  /** Null if the program's own call can go ahead, and any notice for it has been sent. */
+  private @Nullable Connection framedForWriting(Object socket, long length, boolean canBeDivided) {
     try {
-      Connection connection = connectionOf(socket);
-      if (connection != null && length > 0) {
-        connection.beforeWrite(length);
-      }
+      Connection connection = length > 0 ? table.connectionOf(socket) : null;
+      return connection != null && connection.out.beforeWrite(length, canBeDivided)
+          ? connection
+          : null;
     } catch (Throwable e) {
+      Connection connection = table.known(socket);
       goBlind(e);
+      return connection != null && connection.out.hasFrames() ? connection : null;
     }
   }
 
-  @Override
-  public void beforeGatheringWrite(Object socket, long address, int count) {
-    try {
-      if (connectionOf(socket) != null) {
-        beforeWrite(socket, Descriptors.lengthOfIovecs(address, count));
-      }
-    } catch (Throwable e) {
-      goBlind(e);
-    }
+  private static long result(long count) {
+    return count == 0 ? JdkStream.UNAVAILABLE : count;
+  }
+
+  /** Netty's word for a call that would block is 0. */
+  private static long resultFor(Object socket, long result) {
+    return result == JdkStream.UNAVAILABLE && !(socket instanceof FileDescriptor) ? 0 : result;
   }
 
   @Override
-  public void afterWrite(Object socket, long written, @Nullable Throwable thrown) {
+  public long afterWrite(Object socket, long instead, long written, @Nullable Throwable thrown) {
+    if (instead != 0) {
+      return resultFor(socket, instead);
+    }
+    Connection connection = table.known(socket);
     if (thrown != null) {
-      afterRead(socket, 0, thrown); // A write fails because of what the peer has done.
-      return;
+      hear(socket, 0, thrown); // A write fails because of what the peer has done.
+    } else if (connection != null && written > 0) {
+      connection.out.wrote(written);
     }
-    try {
-      Connection connection = connectionOf(socket);
-      if (connection != null && written > 0) {
-        connection.wrote(written);
-      }
-    } catch (Throwable e) {
-      goBlind(e);
-    }
+    return written;
   }
 
   @Override
-  public void afterRead(Object socket, long read, @Nullable Throwable thrown) {
-    if (read <= 0 && read != -1 && thrown == null) {
-      return;
+  public long beforeRead(Object socket, long address, int length) throws IOException {
+    Connection connection = table.known(socket);
+    return connection == null || length == 0 || !connection.in.takesOver()
+        ? 0
+        : result(connection.in.read(JdkStream.bufferAt(address, length), true));
+  }
+
+  @Override
+  public long beforeScatteringRead(Object socket, long address, int count) throws IOException {
+    Connection connection = table.known(socket);
+    if (connection == null || !connection.in.takesOver()) {
+      return 0;
     }
+    ByteBuffer parts = JdkStream.iovecsAt(address, count);
+    long total = 0;
+    while (parts.hasRemaining()) {
+      ByteBuffer into = JdkStream.bufferAt(parts.getLong(), (int) parts.getLong());
+      total += connection.in.read(into, total == 0);
+      if (into.hasRemaining()) {
+        break;
+      }
+    }
+    return result(total);
+  }
+
+  @Override
+  public long afterRead(Object socket, long instead, long read, @Nullable Throwable thrown) {
+    if (instead != 0) {
+      return resultFor(socket, instead);
+    }
+    if (read > 0 || read == -1 || thrown != null) {
+      hear(socket, read, thrown);
+    }
+    return read;
+  }
+
+  private void hear(Object socket, long read, @Nullable Throwable thrown) {
     try {
-      Slot slot = named(socket, /* introduce= */ true);
+      Slot slot = table.named(socket, /* introduce= */ true);
       if (slot == null || (slot.isClosed && read <= 0)) {
         return; // The program's own close has ended the read.
       }
@@ -149,11 +205,11 @@ final class Sockets extends SocketHook {
       if (connection == null) {
         shared.probe().acceptLost();
       } else if (thrown != null) {
-        connection.failed();
+        connection.in.failed();
       } else if (read > 0) {
-        connection.read(read);
+        connection.in.afterRead((int) read);
       } else {
-        connection.readEnd();
+        connection.in.readEnd();
       }
     } catch (Throwable e) {
       goBlind(e);
@@ -161,11 +217,17 @@ final class Sockets extends SocketHook {
   }
 
   @Override
+  public int afterAvailable(Object socket, int inKernel) throws IOException {
+    Connection connection = table.known(socket);
+    return connection == null ? inKernel : connection.in.available(inKernel);
+  }
+
+  @Override
   public void beforeShutdownOutput(Object socket) {
     try {
-      Connection connection = connectionOf(socket);
+      Connection connection = table.connectionOf(socket);
       if (connection != null) {
-        connection.beforeShutdownOutput();
+        connection.out.announce(Notice.Kind.SHUTDOWN, 0);
       }
     } catch (Throwable e) {
       goBlind(e);
@@ -175,7 +237,7 @@ final class Sockets extends SocketHook {
   @Override
   public void beforeClose(Object socket) {
     try {
-      Slot slot = named(socket, /* introduce= */ false);
+      Slot slot = table.named(socket, /* introduce= */ false);
       if (slot != null) {
         slot.isClosed = true;
         if (slot.connection != null) {
@@ -185,67 +247,5 @@ final class Sockets extends SocketHook {
     } catch (Throwable e) {
       goBlind(e);
     }
-  }
-
-  private @Nullable Connection connectionOf(Object socket) throws Throwable {
-    Slot slot = named(socket, /* introduce= */ false);
-    return slot == null ? null : slot.connection;
-  }
-
-  private @Nullable Slot named(Object socket, boolean introduce) throws Throwable {
-    Slot slot = slotOf(socket);
-    if (slot != null && slot.use == Use.UNKNOWN) {
-      identify(slot, introduce);
-    }
-    return slot != null && slot.use == Use.NAMED ? slot : null;
-  }
-
-  private void identify(Slot slot, boolean introduce) throws Throwable {
-    synchronized (slot) {
-      if (slot.use != Use.UNKNOWN) {
-        return;
-      }
-      InetSocketAddress local = Descriptors.local(slot.socket);
-      boolean isClient = slot.server != null;
-      if (local == null || !(isClient || ports.get(local.getPort()))) {
-        slot.use = isClient ? Use.NAMED : Use.IGNORED;
-        return;
-      }
-      InetSocketAddress remote = isClient ? slot.server : Descriptors.remote(slot.socket);
-      Mailbox mailbox = isClient ? mailboxes.forConnecting() : mailboxes.serving(local);
-      if (remote != null && mailbox != null) {
-        slot.connection = new Connection(shared, mailbox, local, remote, isClient);
-        if (isClient && introduce) {
-          slot.connection.introduce();
-        }
-      }
-      slot.use = Use.NAMED;
-    }
-  }
-
-  private @Nullable Slot slotOf(@Nullable Object socket) throws Throwable {
-    int number = socket == null ? -1 : Descriptors.number(socket);
-    if (socket == null || number < 0) {
-      return null;
-    }
-    Slot[] slots = byDescriptor;
-    Slot slot = number < slots.length ? slots[number] : null;
-    return slot != null && slot.socket == socket ? slot : newSlot(number, socket);
-  }
-
-  private synchronized Slot newSlot(int number, Object socket) {
-    if (number >= byDescriptor.length) {
-      byDescriptor = Arrays.copyOf(byDescriptor, 2 * number);
-    }
-    Slot old = byDescriptor[number];
-    if (old != null && old.socket == socket) {
-      return old;
-    }
-    if (old != null && old.connection != null) {
-      old.connection.abandon(); // A cleaner may have closed it.
-    }
-    var slot = new Slot(socket);
-    byDescriptor[number] = slot;
-    return slot;
   }
 }
