@@ -60,7 +60,8 @@ snapshots and the transfer of a snapshot. The last column names any later decisi
 | | [clock-tolerance](clock-tolerance.md) | prune by the widest margin, and judge pair by pair | |
 | | [host-facts](host-facts.md) | a clock is trusted only while readings cover it, and how they could travel with its records | |
 | | [explaining](explaining.md) | explanations come from the checker's index | |
-| | [slabs](slabs.md) | the index laid out by step: what it gained, and what it cost searches | |
+| | [slabs](slabs.md) | the index laid out by step: what it gained, and what it cost searches | [one-log](one-log.md) |
+| | [one-log](one-log.md) | history is encoded once into pages, and the checker only transposes them | |
 | | [scouts](scouts.md) | staying on time while a host is late, and catching up in one pass | |
 | | [many-watches](many-watches.md) | a thousand watches: sleeping, and shared matchers | |
 | | [deadlines](deadlines.md), [key-table](key-table.md) | every clause on the path of turns, and rows against a flat table | |

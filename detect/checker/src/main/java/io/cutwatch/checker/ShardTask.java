@@ -38,7 +38,7 @@ final class ShardTask implements Runnable {
   /** A share that finds a match for less than this is in a flood. */
   private static final long FLOOD_EFFORT_PER_MATCH = 20_000;
 
-  /** A share that sleeps still gets a turn so often, to keep its cursors in the index's slabs. */
+  /** A share that sleeps still gets a turn so often, to keep its cursors in the index's pages. */
   private static final long NAP_NANOS = 250_000_000;
 
   private final class Turn {
@@ -223,7 +223,7 @@ final class ShardTask implements Runnable {
   }
 
   /**
-   * A share that falls out of the index's slabs gets several times slower. But one that is slow
+   * A share that falls out of the index's pages gets several times slower. But one that is slow
    * anyway, in a flood, added late, or behind its scout, must not hold up the others.
    */
   private boolean isWorthWaitingFor(Turn turn, int stride) {

@@ -16,7 +16,10 @@ class GaugesEffortTest {
   private static final int TURNS = 8_000;
   private static final int ROUND = 200;
   private static final int FEEDS = 400;
-  private static final String LOCK = "lock[$k]@$a AND lock[$k]@$b";
+
+  /** Half as much again as a change of a lock whose hand-overs often need a search. */
+  private static final double MOST_FOR_A_CHANGE = 83;
+
   private static final String PASSED = "safepoint@pd > checkpoint[$f]@$c";
 
   /** The last column says how many changes of each turn the watch reads. */
@@ -35,9 +38,8 @@ class GaugesEffortTest {
         "checkpoint[$f]@$c > received@$c; 2",
         "checkpoint[$f]@$c > nonce[$f]@$c; 2",
       })
-  void aChangeCostsAtMostHalfAsMuchAgainAsOneOfALock(String condition, int changes) {
-    assertThat(effort(condition, true, TURNS, 0) / changes)
-        .isLessThan(1.5 * effort(LOCK, true, TURNS, 0) / 2);
+  void aChangeCostsLittleMoreThanOneOfALock(String condition, int changes) {
+    assertThat(effort(condition, true, TURNS, 0) / changes).isLessThan(MOST_FOR_A_CHANGE * TURNS);
   }
 
   /** With no message, each value could have stood beside every other. */

@@ -13,9 +13,7 @@ final class Band {
   static final int SLOT_BITS = 6;
   static final int TIMELINES = 1 << SLOT_BITS;
 
-  /** An index of {@link #peers} leaves room for a slot in an {@code int}. */
-  static final int PEER_BITS = Integer.SIZE - SLOT_BITS;
-
+  private static final int MAX_PEERS = 1 << 26;
   private static final int NO_SLOT = -1;
 
   /** The first timeline's peers and some room, then the second's. */
@@ -28,6 +26,9 @@ final class Band {
   private long shelved;
 
   final DeclaredFlags[] flags = new DeclaredFlags[TIMELINES];
+
+  /** How many each has declared, where it is no further cache miss. */
+  final int[] flagCounts = new int[TIMELINES];
 
   /** What those take of the heap together. */
   long flagBytes;
@@ -51,6 +52,15 @@ final class Band {
   /** Which of so many tasks may write the timeline's band, and its rows. */
   static int ownerOf(int timeline, int tasks) {
     return tasks == 1 ? 0 : timeline / TIMELINES % tasks;
+  }
+
+  /** Returns whether it is the history's first raise of the flag, which has this number there. */
+  boolean countChange(int slot, int number, int flag, boolean raised) {
+    boolean first = flags[slot].countChange(number, FlagNames.isKeyed(flag), raised) && raised;
+    if (first) {
+      flagBytes += DeclaredFlags.BYTES_PER_FIRST_RAISE;
+    }
+    return first;
   }
 
   boolean hasRoomForPeer(int slot) {
@@ -100,7 +110,7 @@ final class Band {
       int room = isShelved(slot) && slot != full ? 0 : roomFor(slot);
       peerStarts[slot + 1] = peerStarts[slot] + room + more;
     }
-    if (peerStarts[TIMELINES] > 1 << PEER_BITS) {
+    if (peerStarts[TIMELINES] > MAX_PEERS) {
       System.arraycopy(before, 0, peerStarts, 0, before.length);
       throw new CorruptHistoryException("it and its neighbours have declared too many peers");
     }

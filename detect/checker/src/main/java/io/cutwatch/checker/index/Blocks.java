@@ -10,7 +10,7 @@ import io.cutwatch.checker.scratch.Scratch.Arena;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Random access to the records of one history that have left the slabs. Only the place and state at
+ * Random access to the records of one history that have left the log. Only the place and state at
  * which each {@link Block} starts is kept, in the index's scratch, which is locked for each use.
  *
  * <p>A block has all the events and receives after its start's time, up to the next block's. The
@@ -83,7 +83,7 @@ final class Blocks {
     Block.Extent extent = extentOf(word, bound);
     Block block = run.cache().get(this, extent);
     if (block == null) {
-      run.slabs().ring.noteMiss();
+      run.log().ring.noteMiss();
       byte[] bytes = new byte[Math.toIntExact(extent.endOffset() - extent.offset())];
       if (bytes.length > 0) {
         run.source().read(records.history(), extent.offset(), bytes, bytes.length);

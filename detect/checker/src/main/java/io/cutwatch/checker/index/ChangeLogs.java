@@ -1,64 +1,56 @@
 package io.cutwatch.checker.index;
 
-import io.cutwatch.history.HistoryDecoder;
-import io.cutwatch.history.HistoryFormat;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A {@link ChangeLog} for each flag that some share follows, and for a keyed flag one for each of a
- * few buckets of keys. Events that change no flag are under {@link FlagNames#NONE}. A share that
- * wants only some processes or keys has a log of its own.
+ * Hands each new page's {@link ChangeList} to those who follow its flags, so that a share never
+ * visits a history, or a page, for the sake of others.
  */
 public final class ChangeLogs {
   /** A key's bucket is the remainder of its {@link Key#route route}. */
   public static final int BUCKETS = 16;
 
-  private static final int STEPS_PER_REVIEW = 4;
+  private static final int ALL_BUCKETS = -1;
 
+  private final RunIndex run;
   private final HeapAllowance heap;
-  private @Nullable ChangeLog[] logs = {};
   private long steps;
 
   /** By flag. */
   private @Nullable Listeners[] listeners = {};
 
-  private final IntFunction<Timeline> timelines;
-
-  ChangeLogs(HeapAllowance heap, IntFunction<Timeline> timelines) {
-    this.timelines = timelines;
+  ChangeLogs(RunIndex run, HeapAllowance heap) {
+    this.run = run;
     this.heap = heap;
   }
 
+  /** {@code wake} runs in each step that gives the cursor anything. */
+  public ChangeCursor newCursor(Runnable wake) {
+    return new ChangeCursor(run.log().ring, heap.newLease(), wake);
+  }
+
   /**
-   * The readers get the events that are read from now on. Shards may call this at once.
+   * The cursor gets the events that are read from now on. Shards may call this at once.
    *
    * @param buckets a bit for each that is wanted
-   * @param wake runs in each step that adds any
    */
-  public synchronized List<ChangeLog.Reader> follow(Interest interest, int buckets, Runnable wake) {
-    if (interest.isInEveryChange()) {
-      return BitSet.valueOf(new long[] {buckets}).stream()
-          .mapToObj(bucket -> sharedLog(interest.flag(), bucket).follow(wake, () -> {}))
-          .toList();
-    }
-    var own = new ChangeLog(interest.flag(), heap.newLease());
+  public void follow(ChangeCursor cursor, Interest interest, int buckets) {
     Listeners.Sink sink =
-        (route, entry, at, length) -> {
-          if ((buckets >> (route % BUCKETS) & 1) != 0) {
-            own.add(steps, entry, at, length);
-          }
+        (changes, from, count) -> {
+          int textWords = changes.textWords();
+          textWords = count == 1 && textWords > 0 ? changes.event(from).textWords() : textWords;
+          cursor.add(steps, changes.place(from, count), changes.latestTime(), textWords);
         };
-    return List.of(own.follow(wake, listen(interest, false, sink)));
+    cursor.unfollowers.add(listen(new Listeners.Listener(interest, buckets, sink, false)));
   }
 
   /** For a share that reads the histories itself. Returns what ends the waking. */
   public Runnable wakeAt(Interest interest, Runnable wake) {
-    return listen(interest, true, (route, entry, at, length) -> wake.run());
+    return listen(
+        new Listeners.Listener(interest, ALL_BUCKETS, (changes, from, count) -> wake.run(), true));
   }
 
   /** Takes a change of a keyed flag, while no shard runs. */
@@ -68,30 +60,24 @@ public final class ChangeLogs {
 
   /** Returns what ends the telling. */
   public Runnable tell(Interest interest, boolean ofValuesToo, KeyListener listener) {
-    return listen(
-        interest,
-        false,
-        (route, entry, at, length) -> {
-          long number = entry[at + ChangeLog.KEY_NUMBER];
-          int keyEnd = at + length - ChangeLog.valueWords(entry[at + ChangeLog.TYPE_AND_TIME]);
-          if (!ofValuesToo && keyEnd < at + length) {
-            return;
+    Listeners.Sink sink =
+        (changes, from, count) -> {
+          for (int i = from; i < from + count; i++) {
+            EventRow event = changes.event(i);
+            if (ofValuesToo || !event.hasValue()) {
+              listener.changed(changes.timeline(i), event.key(), event.raises());
+            }
           }
-          listener.changed(
-              PackedPoint.timeline(entry[at + ChangeLog.PLACE]),
-              number == HistoryDecoder.TEXT_KEY
-                  ? Key.ofWords(Arrays.copyOfRange(entry, at + ChangeLog.KEY_TEXT, keyEnd))
-                  : Key.of(number),
-              PackedPoint.timeline(entry[at + ChangeLog.TYPE_AND_TIME]) != HistoryFormat.LOWER);
-        });
+        };
+    return listen(new Listeners.Listener(interest, ALL_BUCKETS, sink, false));
   }
 
-  private synchronized Runnable listen(Interest interest, boolean wakes, Listeners.Sink sink) {
-    int flag = interest.flag();
+  private synchronized Runnable listen(Listeners.Listener added) {
+    int flag = added.interest.flag();
     listeners = flag < listeners.length ? listeners : Arrays.copyOf(listeners, 2 * flag + 1);
-    Listeners all = Objects.requireNonNullElseGet(listeners[flag], () -> new Listeners(timelines));
+    Listeners all =
+        Objects.requireNonNullElseGet(listeners[flag], () -> new Listeners(run::numbered));
     listeners[flag] = all;
-    var added = new Listeners.Listener(interest, sink, wakes);
     all.add(added);
     return () -> dismiss(all, added);
   }
@@ -103,56 +89,17 @@ public final class ChangeLogs {
     }
   }
 
-  private ChangeLog sharedLog(int flag, int bucket) {
-    int index = BUCKETS * flag + bucket;
-    if (index >= logs.length) {
-      logs = Arrays.copyOf(logs, 2 * index + 1);
+  /** Takes one step's pages, while no shard runs. */
+  void add(List<Page> pages) {
+    steps++;
+    for (Page page : pages) {
+      for (var changes = new ChangeList(page); changes.hasRun(); changes.nextRun()) {
+        Listeners some = changes.flag() < listeners.length ? listeners[changes.flag()] : null;
+        if (some != null) {
+          some.tell(steps, changes);
+        }
+      }
     }
-    ChangeLog log = logs[index];
-    if (log == null) {
-      log = new ChangeLog(flag, heap.newLease());
-      logs[index] = log;
-    }
-    return log;
-  }
-
-  /** A log that nobody follows frees its memory, and is written no more. */
-  public synchronized void unfollow(ChangeLog.Reader reader) {
-    reader.close();
-  }
-
-  void beginStep() {
-    if (++steps % STEPS_PER_REVIEW == 0 && heap.isScarce()) {
-      Arrays.stream(logs).filter(Objects::nonNull).forEach(ChangeLog::shrink);
-    }
-  }
-
-  boolean mayWant(int flag, int keyRoute) {
-    Listeners some = listenersOf(flag);
-    return of(flag, keyRoute) != null || (some != null && some.mayWant(keyRoute));
-  }
-
-  /** For one thread at a time, while no shard runs. */
-  void add(int flag, int keyRoute, long[] entry, int at, int length) {
-    ChangeLog shared = of(flag, keyRoute);
-    if (shared != null) {
-      shared.add(steps, entry, at, length);
-    }
-    Listeners some = listenersOf(flag);
-    if (some != null) {
-      some.tell(steps, keyRoute, entry, at, length);
-    }
-  }
-
-  private @Nullable Listeners listenersOf(int flag) {
-    return flag < listeners.length ? listeners[flag] : null;
-  }
-
-  /** Null if nobody follows it. */
-  private @Nullable ChangeLog of(int flag, int keyRoute) {
-    long index = (long) BUCKETS * flag + keyRoute % BUCKETS;
-    ChangeLog log = index < logs.length ? logs[(int) index] : null;
-    return log != null && log.isFollowed() ? log : null;
   }
 
   /** Rises whenever events may have been added. */

@@ -1,7 +1,5 @@
 package io.cutwatch.checker.index;
 
-import static io.cutwatch.history.HistoryFormat.RAISE_KEY;
-
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
 import io.cutwatch.history.CorruptHistoryException;
@@ -51,9 +49,13 @@ final class Declarations {
         band.peers, band.peerStarts[slot], band.peerStarts[slot] + peerCount());
   }
 
-  /** What to add to a peer's number, to get the history's slot and the peer's index in the band. */
-  int peerOffset() {
-    return slot << Band.PEER_BITS | band.peerStarts[slot];
+  Band band() {
+    return band;
+  }
+
+  /** Where its peers start among the band's. */
+  int firstPeer() {
+    return band.peerStarts[slot];
   }
 
   int peerCount() {
@@ -61,7 +63,7 @@ final class Declarations {
   }
 
   int flagCount() {
-    return flags().count();
+    return band.flagCounts[slot];
   }
 
   boolean hasRoomForPeer() {
@@ -79,6 +81,7 @@ final class Declarations {
   void addFlag(int flag) {
     long before = flags().heapBytes();
     flags().add(flag);
+    band.flagCounts[slot] = flags().count();
     band.flagBytes += flags().heapBytes() - before;
   }
 
@@ -89,15 +92,6 @@ final class Declarations {
 
   boolean hasFlag(int flag) {
     return flags().has(flag);
-  }
-
-  /** Returns whether it is the history's first change of its kind. */
-  boolean countChange(int number, boolean keyed, boolean raised) {
-    boolean first = flags().countChange(number, keyed, raised);
-    if (first && raised) {
-      band.flagBytes += DeclaredFlags.BYTES_PER_FIRST_RAISE;
-    }
-    return first;
   }
 
   long changeCount(int flag, boolean raised) {
@@ -116,13 +110,13 @@ final class Declarations {
   void loadFlags(Loader in) {
     long before = flags().heapBytes();
     flags().load(in);
+    band.flagCounts[slot] = flags().count();
     band.flagBytes += flags().heapBytes() - before;
     band.flagBytes += DeclaredFlags.BYTES_PER_FIRST_RAISE * flags().raisedFlags();
   }
 
-  /** The flag that a RAISE or LOWER record changes. */
-  int flag(int type, long number) {
-    return flag(checked(number, flagCount())) + (type >= RAISE_KEY ? 1 : 0);
+  void requireFlag(long number) {
+    checked(number, flagCount());
   }
 
   /** A receive's number for its sender, once that is known to have been declared. */

@@ -5,14 +5,18 @@ import io.cutwatch.checker.scratch.Saver;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.agrona.collections.Int2IntHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The flags that one history has declared, and how often each has changed. Its size depends on that
  * history alone, and not on the names that the rest of the run uses.
  */
 final class DeclaredFlags {
-  /** A name is raised and lowered, without a key and with one. */
-  private static final int COUNTERS_PER_NAME = 4;
+  /** A name's plain flag, then how often it was raised and lowered, without a key and with one. */
+  private static final int WORDS_PER_NAME = 5;
+
+  /** So many are found sooner with no hash table, which is two more cache misses. */
+  private static final int FEW_NAMES = 8;
 
   private static final int UNDECLARED = -1;
 
@@ -22,12 +26,17 @@ final class DeclaredFlags {
   /** A snapshot packs a number and its counters into about 6 bytes, and has several buffers. */
   private static final long SNAPSHOT_BYTES_PER_NUMBER = 24;
 
-  /** By plain flag. A restart declares a name again, and both numbers then have one place. */
-  private final Int2IntHashMap places = new Int2IntHashMap(UNDECLARED);
+  /** Each name has a <em>place</em> here, in the order in which it was first declared. */
+  private long[] names = {};
 
-  private int[] placeByNumber = {};
-  private int[] flagByPlace = {};
-  private long[] changes = {};
+  private int nameCount;
+
+  /** By plain flag, unless they are few. */
+  private @Nullable Int2IntHashMap places;
+
+  /** A restart declares a name again. Until then this is null, and each number is its place. */
+  private int @Nullable [] placeByNumber;
+
   private int count;
   private boolean hasFallBeforeRaise;
 
@@ -36,48 +45,86 @@ final class DeclaredFlags {
   }
 
   long heapBytes() {
-    long ints = 2L * places.capacity() + placeByNumber.length + flagByPlace.length;
+    long ints =
+        (places == null ? 0 : 2L * places.capacity())
+            + (placeByNumber == null ? 0 : placeByNumber.length);
     return Integer.BYTES * ints
-        + (long) Long.BYTES * changes.length
+        + (long) Long.BYTES * names.length
         + SNAPSHOT_BYTES_PER_NUMBER * count;
   }
 
   /** How many of its flags, plain or keyed, have been raised. */
   long raisedFlags() {
-    return IntStream.range(0, changes.length / 2).filter(pair -> changes[2 * pair] > 0).count();
+    return IntStream.range(0, 2 * nameCount)
+        .filter(shape -> names[counter(shape / 2, shape % 2 == 1, true)] > 0)
+        .count();
   }
 
   void add(int flag) {
-    int place = places.get(flag);
-    if (place == UNDECLARED) {
-      place = places.size();
-      places.put(flag, place);
-      if (place == flagByPlace.length) {
-        flagByPlace = Arrays.copyOf(flagByPlace, place + place / 4 + 2);
-        changes = Arrays.copyOf(changes, COUNTERS_PER_NAME * flagByPlace.length);
+    int place = placeOf(flag);
+    place = place == UNDECLARED ? addName(flag) : place;
+    if (placeByNumber == null && place != count) {
+      placeByNumber = IntStream.range(0, count).toArray();
+    }
+    if (placeByNumber != null) {
+      if (count == placeByNumber.length) {
+        placeByNumber = Arrays.copyOf(placeByNumber, count + count / 4 + 2);
       }
-      flagByPlace[place] = flag;
+      placeByNumber[count] = place;
     }
-    if (count == placeByNumber.length) {
-      placeByNumber = Arrays.copyOf(placeByNumber, count + count / 4 + 2);
+    count++;
+  }
+
+  private int addName(int flag) {
+    if (WORDS_PER_NAME * nameCount == names.length) {
+      names = Arrays.copyOf(names, WORDS_PER_NAME * (nameCount + nameCount / 4 + 2));
     }
-    placeByNumber[count++] = place;
+    names[WORDS_PER_NAME * nameCount] = flag;
+    if (++nameCount > FEW_NAMES) {
+      places = places == null ? new Int2IntHashMap(UNDECLARED) : places;
+      for (int place = places.size(); place < nameCount; place++) {
+        places.put((int) names[WORDS_PER_NAME * place], place);
+      }
+    }
+    return nameCount - 1;
+  }
+
+  private int placeOf(int plainFlag) {
+    if (places != null) {
+      return places.get(plainFlag);
+    }
+    int place = nameCount - 1;
+    while (place != UNDECLARED && names[WORDS_PER_NAME * place] != plainFlag) {
+      place--;
+    }
+    return place;
+  }
+
+  private int placeOfNumber(int number) {
+    return placeByNumber == null ? number : placeByNumber[number];
   }
 
   /** The plain flag that has this number in the history. */
   int flag(int number) {
-    return flagByPlace[placeByNumber[number]];
+    return (int) names[WORDS_PER_NAME * placeOfNumber(number)];
+  }
+
+  /** Loads what a change of this flag needs into the processor's cache. It takes any number. */
+  long touch(int number) {
+    return number < 0 ? 0 : flag(number) + names[counter(placeOfNumber(number), true, false)];
   }
 
   boolean has(int plainFlag) {
-    return places.containsKey(plainFlag);
+    return placeOf(plainFlag) != UNDECLARED;
   }
 
   /** Returns whether it is the first change of its kind. */
   boolean countChange(int number, boolean keyed, boolean raised) {
-    int place = placeByNumber[number];
-    hasFallBeforeRaise |= !raised && changes[counter(place, keyed, true)] == 0;
-    return changes[counter(place, keyed, raised)]++ == 0;
+    int place = placeOfNumber(number);
+    if (names[counter(place, keyed, true)] == 0 && !raised) {
+      hasFallBeforeRaise = true;
+    }
+    return names[counter(place, keyed, raised)]++ == 0;
   }
 
   boolean hasFallBeforeRaise() {
@@ -85,22 +132,22 @@ final class DeclaredFlags {
   }
 
   long changeCount(int flag, boolean raised) {
-    int place = places.get(flag & ~1);
-    return place == UNDECLARED ? 0 : changes[counter(place, FlagNames.isKeyed(flag), raised)];
+    int place = placeOf(flag & ~1);
+    return place == UNDECLARED ? 0 : names[counter(place, FlagNames.isKeyed(flag), raised)];
   }
 
   private static int counter(int place, boolean keyed, boolean raised) {
-    return COUNTERS_PER_NAME * place + (keyed ? 2 : 0) + (raised ? 0 : 1);
+    return WORDS_PER_NAME * place + (keyed ? 3 : 1) + (raised ? 0 : 1);
   }
 
   void save(Saver out) {
     out.put(IntStream.range(0, count).map(this::flag).toArray(), count);
-    out.put(changes, COUNTERS_PER_NAME * places.size()).put(hasFallBeforeRaise);
+    out.put(names, WORDS_PER_NAME * nameCount).put(hasFallBeforeRaise);
   }
 
   void load(Loader in) {
     Arrays.stream(in.nextInts()).forEach(this::add);
-    changes = Arrays.copyOf(in.nextLongs(), changes.length);
+    names = Arrays.copyOf(in.nextLongs(), names.length);
     hasFallBeforeRaise = in.nextBoolean();
   }
 }

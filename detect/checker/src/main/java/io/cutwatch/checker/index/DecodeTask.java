@@ -1,23 +1,16 @@
 package io.cutwatch.checker.index;
 
 import static io.cutwatch.checker.index.PiecesByTimeline.END;
-import static io.cutwatch.history.HistoryFormat.LOWER;
-import static io.cutwatch.history.HistoryFormat.LOWER_KEY;
-import static io.cutwatch.history.HistoryFormat.PEER;
-import static io.cutwatch.history.HistoryFormat.RAISE;
-import static io.cutwatch.history.HistoryFormat.RAISE_KEY;
-import static io.cutwatch.history.HistoryFormat.SKIP;
 
 import io.cutwatch.history.CorruptHistoryException;
-import io.cutwatch.history.HistoryDecoder;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decodes one pass's new bytes of some histories into a slab. No two decode tasks have the same
- * history, so they can run at once.
+ * Has one pass's new bytes of some histories encoded, and takes in the pages. No two decode tasks
+ * have the same history, so they can run at once.
  */
 final class DecodeTask implements Runnable {
   private static final int PREFETCHES = 16;
@@ -47,24 +40,16 @@ final class DecodeTask implements Runnable {
 
   private final RunIndex run;
   private final int number;
-  private final HistoryDecoder record = new HistoryDecoder();
   private final ReadAhead shortRead = new ReadAhead(Backlog.SHORT_READ_BYTES);
   private Work work = Work.NONE;
 
-  private final SlabWriter writer;
+  private final PageEncoder encoder;
 
   // These describe the history that is being read. Its timeline is needed only for rare records.
   private final ByteCounts counts;
   private final RecordState state;
 
-  /** The latest events of the history that is being read. */
-  private final EventRowDraft events = new EventRowDraft();
-
-  private final ReceiveBatch receives = new ReceiveBatch();
-
-  private final List<Timeline> opened = new ArrayList<>();
-
-  final NewChanges changes;
+  final Transposer transposer;
 
   /** Those for which a piece came before the bytes that it follows. */
   final List<Timeline> missed = new ArrayList<>();
@@ -73,26 +58,22 @@ final class DecodeTask implements Runnable {
 
   long backlogBytesRead;
   long readAheadBytesMade;
-  long receivesRead;
-  long eventsRead;
 
   @SuppressWarnings("UnusedVariable") // Written so that the compiler keeps the loads.
   private long touched;
 
-  DecodeTask(RunIndex run, SlabWriter writer, int number) {
-    this.writer = writer;
+  DecodeTask(RunIndex run, int number) {
     counts = new ByteCounts(run.tables());
     state = new RecordState(run.tables(), 0);
     this.run = run;
+    transposer = new Transposer(run.log());
     this.number = number;
-    changes = new NewChanges(run.changes());
+    encoder = new PageEncoder(new PageEncoder.Numbering(run.numbers(), run.flagNames()), this::add);
   }
 
   void assign(Work next) {
     work = next;
     readAheadBytesMade = 0;
-    receivesRead = 0;
-    eventsRead = 0;
     missed.clear();
   }
 
@@ -114,7 +95,8 @@ final class DecodeTask implements Runnable {
       }
     }
     readBacklog();
-    flush();
+    encoder.finish();
+    transposer.sort();
     work = Work.NONE;
   }
 
@@ -142,10 +124,6 @@ final class DecodeTask implements Runnable {
   }
 
   private void readBand(PiecesByTimeline pieces, int first, int end) {
-    // In a loop of their own, the cache misses overlap.
-    for (int next = first; next != END && next < end; next = pieces.nextTimeline(next + 1)) {
-      touched += writer.touch(next);
-    }
     for (int next = first; next != END && next < end; next = pieces.nextTimeline(next + 1)) {
       enter(next);
       for (int piece = pieces.first(next); piece != END; piece = pieces.next(piece)) {
@@ -214,7 +192,7 @@ final class DecodeTask implements Runnable {
       for (;
           loaded != END && (loaded ^ next) < Band.TIMELINES;
           loaded = nextOwn(behind, loaded + 1)) {
-        touched += writer.touch(loaded) + touchReadAhead(loaded);
+        touched += touchReadAhead(loaded);
       }
       readFetched(next, run.tables().readAheads[next], spent);
     }
@@ -270,100 +248,26 @@ final class DecodeTask implements Runnable {
    */
   private int read(byte[] bytes, int from, int to, long untilTime) {
     long offsetOfIndex0 = counts.readBytes() - from;
-    if (!state.isOpened()) {
-      opened.add(timeline());
-    }
     if (state.declared.isShelved()) {
-      flush(); // As before making room for a peer.
+      encoder.writeWaiting();
       timeline().unshelvePeers();
     }
-    state.resume(record);
-    record.feed(bytes, from, to);
-    int accepted = from;
     int tried = to;
     try {
-      while (true) {
-        if (!receives.hasRoom()) {
-          flush();
-        }
-        receives.readSome(record, state.declared, untilTime);
-        state.reached(record);
-        accepted = record.offset();
-        if (state.isBlockDue(offsetOfIndex0 + accepted)) {
-          flush();
-          timeline().startBlockIfWhole(offsetOfIndex0 + accepted, record);
-        }
-        if (record.time() >= untilTime) {
-          tried = accepted;
-          break;
-        }
-        if (accepted == to || !readOne(offsetOfIndex0)) {
-          break;
-        }
+      for (int next = from;
+          encoder.encode(state, bytes, next, to, offsetOfIndex0, untilTime);
+          next = encoder.accepted()) {
+        timeline().startBlock(offsetOfIndex0 + encoder.accepted(), encoder.record);
       }
+      tried = state.known() >= untilTime ? encoder.accepted() : to;
     } catch (CorruptHistoryException e) {
       timeline().readProgress().corrupt(String.valueOf(e.getMessage()));
     }
-    counts.advance(accepted - from, tried - from);
-    return accepted - from;
-  }
-
-  /** Returns false if the bytes end within the record. */
-  private boolean readOne(long offsetOfIndex0) {
-    int type = record.next();
-    if (type == HistoryDecoder.HEARD) {
-      receives.add(record, state.declared);
-    } else if (type == PEER) {
-      addPeer();
-    } else if (type >= RAISE && type <= LOWER_KEY) {
-      change(type == RAISE || type == RAISE_KEY, state.declared.flag(type, record.argument()));
-    } else if (type != HistoryDecoder.INCOMPLETE) {
-      timeline().take(type, record, offsetOfIndex0 + record.offset(), events);
-      if (record.position() > state.position() && type != SKIP) {
-        log(type, FlagNames.NONE, Key.NONE);
-      }
-    }
-    if (events.isFull()) {
-      writer.addEvents(state.number(), events);
-    }
-    return type != HistoryDecoder.INCOMPLETE;
-  }
-
-  private void addPeer() {
-    // Making room moves the peers, whose indexes the batch has.
-    if (!state.declared.hasRoomForPeer()) {
-      flush();
-    }
-    int peer = run.numbers().of(record.id());
-    if (peer == HistoryNumbers.NONE) {
-      throw new CorruptHistoryException("it has heard from one history too many for a run");
-    }
-    state.declared.addPeer(peer);
-  }
-
-  private void change(boolean raised, int flag) {
-    Key key = Key.ofChange(flag, record);
-    state.addChange(raised, flag, key, record, events);
-    if (run.flagNames().isChange(flag, record.hasValue())
-        && state.declared.countChange((int) record.argument(), FlagNames.isKeyed(flag), raised)
-        && raised) {
-      run.raisedFirst(new RunIndex.FirstRaise(timeline(), flag, record.time()));
-    }
-    if (raised && FlagNames.isKeyed(flag) && record.keyNumber() == HistoryDecoder.TEXT_KEY) {
-      timeline().keySpelling().takeKey(record);
-    }
-    log(raised ? RAISE : LOWER, flag, key);
-  }
-
-  private void log(int type, int flag, Key key) {
-    changes.add(state.number(), type, flag, key, record);
-    eventsRead++;
+    counts.advance(encoder.accepted() - from, tried - from);
+    return encoder.accepted() - from;
   }
 
   private void enter(int timeline) {
-    if ((timeline ^ state.number()) >= Band.TIMELINES) {
-      flush();
-    }
     counts.moveTo(timeline);
     state.moveTo(timeline);
   }
@@ -374,34 +278,14 @@ final class DecodeTask implements Runnable {
 
   /** Call after reading from a history, before reading from another. */
   private void leave() {
-    if (events.hasEntry()) {
-      writer.addEvents(state.number(), events);
+    encoder.leave();
+    run.frontier().readThrough(state.number(), state.known());
+  }
+
+  private void add(Page page) {
+    for (var rare = new RareRecords(page); rare.next(); ) {
+      run.numbered(rare.timeline()).take(rare);
     }
-    writer.reach(state.number(), state.known());
-    endRun();
-  }
-
-  private void endRun() {
-    long lastReceive = receives.endRun();
-    if (lastReceive > 0) {
-      state.receivedAt(lastReceive);
-    }
-  }
-
-  /** Does what has been put off for the band that is being read. */
-  private void flush() {
-    endRun();
-    Band band = run.tables().bandOf(state.number());
-    int first = state.number() - Band.slotOf(state.number());
-    touched += receives.touch(band);
-    receivesRead += receives.size;
-    receives.nameSenders(band, first);
-    writer.addReceives(receives);
-  }
-
-  /** Call for every decode task, on one thread. */
-  void publishProgress() {
-    opened.forEach(run.frontier()::noteStamps);
-    opened.clear();
+    transposer.add(page);
   }
 }

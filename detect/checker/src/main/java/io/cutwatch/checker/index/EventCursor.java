@@ -17,7 +17,7 @@ public final class EventCursor {
   /** The position of the last event that has been passed. */
   private long passed;
 
-  /** A copy of the next few events, since the slabs move on while a cursor rests. */
+  /** A copy of the next few events, since the pages move on while a cursor rests. */
   private EventRow row = NO_ROW;
 
   private int blocksRead;
@@ -70,9 +70,9 @@ public final class EventCursor {
 
   private boolean findNext() {
     while (passed < timeline.position()) {
-      EventRow found = timeline.copyFromSlabs(passed, filter);
+      EventRow found = timeline.copyFromLogs(passed, filter);
       blocksRead += found == null ? 1 : 0;
-      row = found == null ? timeline.copyFromBlock(passed) : found;
+      row = found == null ? timeline.copyFromBlock(passed, filter) : found;
       if (row.type() != HistoryFormat.SKIP) {
         return true;
       }
@@ -84,7 +84,8 @@ public final class EventCursor {
     return false;
   }
 
-  private EventRow entry() {
+  /** The next event, until the cursor moves. */
+  public EventRow entry() {
     hasNext();
     return row;
   }
@@ -149,7 +150,7 @@ public final class EventCursor {
   }
 
   public boolean raises() {
-    return type() == HistoryFormat.RAISE;
+    return entry().raises();
   }
 
   /** Whether the event sets a gauge. */

@@ -1,38 +1,41 @@
 package io.cutwatch.checker.index;
 
+import static io.cutwatch.history.HistoryFormat.RAISE;
 import static io.cutwatch.history.HistoryFormat.RESTART;
 import static io.cutwatch.history.HistoryFormat.SKIP;
 
 import java.util.Arrays;
 
 /**
- * A few consecutive events of a process. The getters describe one of them, at first the first. An
- * entry of type SKIP is no event: it gives the time, position and wall time from which the history
- * goes on.
+ * Reads a few consecutive events of a process. The getters describe one of them, at first the
+ * first. An entry of type SKIP is no event: it gives the time, position and wall time from which
+ * the history goes on.
  *
  * <pre>
- * entry:   time, position, wall time, kind, detail; then the words of a key that is text; then any value
- * kind:    the key's {@link Key#route route}, flag, has a value, has a note, the key is text, type
+ * header:  the row's timeline, its {@link FlagFilter#markOf marks}, the words of its entries
+ * entry:   time and half of the kind; position and the other half; wall time; detail;
+ *          then the words of a key that is text; then any value
+ * kind:    flag, has a value, has a note, the key is text, type
  * detail:  a numeric key; how many words a text has; or when a restart's predecessor was last seen
  * </pre>
  */
-sealed class EventRow permits EventRowDraft {
-  static final int TIME = 0;
-  static final int POSITION = 1;
-  static final int WALL = 2;
-  static final int KIND = 3;
-  static final int DETAIL = 4;
-  static final int TEXT = 5;
+public final class EventRow {
+  private static final int TIME = 0;
+  private static final int POSITION = 1;
+  private static final int WALL = 2;
+  private static final int DETAIL = 3;
+  static final int TEXT = 4;
+
+  private static final int HALF = Character.SIZE;
   static final int TEXT_KEY = 16;
   static final int HAS_NOTE = 32;
-  static final int VALUE_SHIFT = 6;
+  static final int HAS_VALUE = 64;
   static final int FLAG_SHIFT = 7;
-
   private static final int TYPE_MASK = 15;
 
-  long[] words;
-  int at;
-  int end;
+  private final long[] words;
+  private final int end;
+  private int at;
 
   EventRow(long[] words, int start, int end) {
     this.words = words;
@@ -40,25 +43,63 @@ sealed class EventRow permits EventRowDraft {
     this.end = end;
   }
 
-  /** Has only a SKIP. */
-  static EventRow ofState(long time, long position, long wall) {
-    return new EventRow(new long[] {time, position, wall, SKIP, 0}, 0, TEXT);
+  /** Of a row with no entry yet. Its length and marks are added to this. */
+  static long header(int timeline) {
+    return (long) timeline << Integer.SIZE;
   }
 
-  /** A copy of this entry and the later ones. */
-  final EventRow copyRest() {
-    return new EventRow(Arrays.copyOfRange(words, at, end), 0, end - at);
+  static long markInHeader(int flag) {
+    return (long) FlagFilter.markOf(flag) << HALF;
+  }
+
+  static int timeline(long header) {
+    return (int) (header >>> Integer.SIZE);
+  }
+
+  static int marks(long header) {
+    return (int) header >>> HALF;
+  }
+
+  /** Of the entries. */
+  static int length(long header) {
+    return (char) header;
+  }
+
+  /** The row whose header is here. */
+  static EventRow at(long[] words, int header) {
+    return new EventRow(words, header + 1, header + 1 + length(words[header]));
+  }
+
+  /** Has only a SKIP. */
+  static EventRow ofState(long time, long position, long wall) {
+    long[] entry = new long[TEXT];
+    write(entry, 0, time, position, SKIP, wall, 0);
+    return new EventRow(entry, 0, TEXT);
+  }
+
+  static void write(
+      long[] out, int at, long time, long position, int kind, long wall, long detail) {
+    out[at + TIME] = time << HALF;
+    out[at + POSITION] = position << HALF;
+    out[at + WALL] = wall;
+    out[at + DETAIL] = detail;
+    addToKind(out, at, kind);
+  }
+
+  static void addToKind(long[] out, int at, int bits) {
+    out[at + TIME] |= (char) bits;
+    out[at + POSITION] |= bits >>> HALF;
   }
 
   /**
    * Appends the entries that the filter admits to so many words, and returns how many there are
    * then. It moves past the last entry.
    */
-  final int copyAdmitted(FlagFilter filter, long[] to, int length, boolean lastToo) {
+  int copyAdmitted(FlagFilter filter, long[] to, int length, boolean lastToo) {
     int filled = length;
     for (int next; at < end; at = next) {
       next = following();
-      if (filter.admits(flag(), route()) || (lastToo && next == end)) {
+      if (filter.admits(this) || (lastToo && next == end)) {
         System.arraycopy(words, at, to, filled, next - at);
         filled += next - at;
       }
@@ -66,88 +107,110 @@ sealed class EventRow permits EventRowDraft {
     return filled;
   }
 
-  private int following() {
-    return keyEnd() + ((int) words[at + KIND] >>> VALUE_SHIFT & 1);
+  private boolean has(int bitOfKind) {
+    return (words[at + TIME] & bitOfKind) != 0;
   }
 
-  private int keyEnd() {
-    return at + TEXT + ((words[at + KIND] & TEXT_KEY) == 0 ? 0 : (int) words[at + DETAIL]);
+  long detail() {
+    return words[at + DETAIL];
+  }
+
+  /** The words of a key that is text. */
+  int textWords() {
+    return has(TEXT_KEY) ? (int) detail() : 0;
+  }
+
+  private int following() {
+    return at + TEXT + textWords() + (hasValue() ? 1 : 0);
   }
 
   /** Moves on, perhaps past the last. */
-  final void next() {
+  void next() {
     at = following();
   }
 
-  final boolean isLast() {
+  boolean isLast() {
     return following() == end;
   }
 
-  final boolean hasEntry() {
+  boolean hasEntry() {
     return at < end;
   }
 
   /** Moves on to the last entry by this time, if that is a later one. */
-  final EventRow toLastBy(long time) {
-    for (int next = following(); next < end && words[next + TIME] <= time; next = following()) {
+  EventRow toLastBy(long time) {
+    for (int next = following(); next < end && timeAt(next) <= time; next = following()) {
       at = next;
     }
     return this;
   }
 
   /** Moves on to the first entry beyond this position, which the row must have. */
-  final EventRow toFirstBeyond(long position) {
+  EventRow toFirstBeyond(long position) {
     while (position() <= position) {
       next();
     }
     return this;
   }
 
-  final long time() {
-    return words[at + TIME];
+  private long timeAt(int entry) {
+    return words[entry + TIME] >>> HALF;
   }
 
-  final long position() {
-    return words[at + POSITION];
+  public long time() {
+    return timeAt(at);
   }
 
-  final long wall() {
+  public long position() {
+    return words[at + POSITION] >>> HALF;
+  }
+
+  public long wall() {
     return words[at + WALL];
   }
 
-  final int type() {
-    return (int) words[at + KIND] & TYPE_MASK;
+  /** RAISE, LOWER, or that of a record which changes no flag. */
+  public int type() {
+    return (int) words[at + TIME] & TYPE_MASK;
   }
 
-  final int flag() {
-    return (int) words[at + KIND] >>> FLAG_SHIFT;
+  public boolean raises() {
+    return type() == RAISE;
   }
 
-  final int route() {
-    return (int) (words[at + KIND] >>> Integer.SIZE);
+  public int flag() {
+    return ((int) words[at + POSITION] << HALF | (char) words[at + TIME]) >>> FLAG_SHIFT;
   }
 
-  final boolean hasNote() {
-    return (words[at + KIND] & HAS_NOTE) != 0;
-  }
-
-  final boolean hasValue() {
-    return following() > keyEnd();
-  }
-
-  final long value() {
-    return hasValue() ? words[keyEnd()] : 0;
-  }
-
-  final Key key() {
-    if ((words[at + KIND] & TEXT_KEY) != 0) {
-      return Key.ofWords(Arrays.copyOfRange(words, at + TEXT, keyEnd()));
+  /** As {@link Key#route}, but without making the key; 0 if it has none. */
+  public int route() {
+    if (has(TEXT_KEY)) {
+      return Key.route(words[at + TEXT + Key.DIGEST]);
     }
-    return FlagNames.isKeyed(flag()) ? Key.of(words[at + DETAIL]) : Key.NONE;
+    return FlagNames.isKeyed(flag()) ? Key.route(detail()) : 0;
+  }
+
+  boolean hasNote() {
+    return has(HAS_NOTE);
+  }
+
+  public boolean hasValue() {
+    return has(HAS_VALUE);
+  }
+
+  public long value() {
+    return hasValue() ? words[at + TEXT + textWords()] : 0;
+  }
+
+  public Key key() {
+    if (!has(TEXT_KEY)) {
+      return FlagNames.isKeyed(flag()) ? Key.of(detail()) : Key.NONE;
+    }
+    return Key.ofWords(Arrays.copyOfRange(words, at + TEXT, at + TEXT + textWords()));
   }
 
   /** The event's wall time, except that what a restart ends had ended with the old process. */
-  final long lastAlive() {
-    return words[at + (type() == RESTART ? DETAIL : WALL)];
+  long lastAlive() {
+    return type() == RESTART ? detail() : wall();
   }
 }

@@ -1,9 +1,17 @@
 package io.cutwatch.checker.index;
 
+import static io.cutwatch.checker.index.RowLists.PLACE;
+import static io.cutwatch.checker.index.RowLists.POSITION;
+import static io.cutwatch.checker.index.RowLists.TIME;
+import static io.cutwatch.checker.index.RowLists.WALL;
+
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** Finds events in some {@link Slabs}. Its methods return null if the slabs lack what is sought. */
+/**
+ * Finds events in some pages. Its methods return null if those lack what is sought. A row's {@link
+ * FlagFilter#markOf marks} are listed below its position, so a reader need not open the others.
+ */
 final class EventRows {
   /** Thousands of resting cursors may each hold a copy of events. */
   private static final int COPIED_WORDS = 16 * EventRow.TEXT;
@@ -11,44 +19,72 @@ final class EventRows {
   /** Bounds the work of one copy, of which its reader counts only the events that it gets. */
   private static final int MOST_ROWS = 32;
 
+  private static final int MARK_BITS = Character.SIZE;
   private static final long[] NO_WORDS = {};
 
-  final Directory directory;
-  private final ChunkRing ring;
+  final RowLists lists;
+  private final PageRing ring;
 
-  EventRows(ChunkRing ring) {
+  EventRows(PageRing ring) {
     this.ring = ring;
-    directory = new Directory(ring, Directory.WALL);
+    lists = new RowLists(ring, WALL);
+  }
+
+  /** As {@link Rows#add}. */
+  void add(Page page, int first) {
+    int[] timelines = new int[RowLists.BATCH];
+    for (int at = page.start(Page.EVENTS), end = page.end(Page.EVENTS); at < end; ) {
+      int count = 0;
+      for (int next = at; next < end && count < timelines.length; ) {
+        timelines[count++] = EventRow.timeline(page.words[next]) - first;
+        next += 1 + EventRow.length(page.words[next]);
+      }
+      lists.touch(timelines, count);
+      for (int i = 0; i < count; i++) {
+        var last = EventRow.at(page.words, at);
+        while (!last.isLast()) {
+          last.next();
+        }
+        long position = last.position() << MARK_BITS | EventRow.marks(page.words[at]);
+        lists.add(timelines[i], last.time(), page.place(at, 0), position, last.wall());
+        at += 1 + EventRow.length(page.words[at]);
+      }
+    }
+  }
+
+  void startAfter(int timeline, long time, long position, long wall) {
+    lists.add(timeline, time, PageRing.GONE, position << MARK_BITS, wall);
   }
 
   /** At a history's last entry by this time, or at a SKIP with the state after that. */
   @Nullable EventRow stateBy(int timeline, long time, long openedWall) {
-    long row = directory.firstAbove(timeline, Directory.TIME, time);
-    var entry = new Directory.Entry();
-    if (row < directory.rows(timeline)) {
-      EventRow later = find(timeline, row, entry);
-      if (later == null || later.time() <= time) {
-        return later == null ? null : later.toLastBy(time);
+    long row = lists.firstAbove(timeline, TIME, time);
+    if (row < lists.end(timeline)) {
+      if (!has(timeline, row)) {
+        return null;
+      }
+      EventRow later = open(timeline, row);
+      if (later.time() <= time) {
+        return later.toLastBy(time);
       }
     }
-    if (row == 0) {
-      return EventRow.ofState(0, 0, openedWall);
+    if (has(timeline, --row)) {
+      return open(timeline, row).toLastBy(time);
     }
-    EventRow earlier = find(timeline, row - 1, entry);
-    return earlier == null
-        ? EventRow.ofState(entry.time, entry.position, entry.wall)
-        : earlier.toLastBy(time);
+    long reached = lists.get(timeline, row, TIME);
+    return EventRow.ofState(
+        reached,
+        lists.get(timeline, row, POSITION) >>> MARK_BITS,
+        reached == 0 ? openedWall : lists.get(timeline, row, WALL));
   }
 
-  /** It fills in the row's entry even if the row is gone. */
-  private @Nullable EventRow find(int timeline, long row, Directory.Entry entry) {
-    directory.find(timeline, row, entry);
-    return ring.has(entry.place) ? at(entry.place) : null;
+  private boolean has(int timeline, long row) {
+    return ring.has(lists.get(timeline, row, PLACE));
   }
 
-  private EventRow at(long place) {
-    int start = ChunkRing.start(place);
-    return new EventRow(ring.chunk(place), start, start + ChunkRing.shape(place));
+  private EventRow open(int timeline, long row) {
+    long place = lists.get(timeline, row, PLACE);
+    return EventRow.at(ring.frame(place), PageRing.offset(place));
   }
 
   /**
@@ -56,36 +92,31 @@ final class EventRows {
    * does not admit, it may have only the last that was looked at.
    */
   @Nullable EventRow copyBeyond(int timeline, long position, FlagFilter filter) {
-    long row = directory.firstAbove(timeline, Directory.POSITION, position);
-    long end = Math.min(directory.rows(timeline), row + MOST_ROWS);
-    if (row == end) {
+    long first = lists.firstAbove(timeline, POSITION, ((position + 1) << MARK_BITS) - 1);
+    int rows = (int) Math.min(MOST_ROWS, lists.end(timeline) - first);
+    if (rows == 0 || !has(timeline, first)) {
       return null;
     }
-    long[] places = new long[(int) Math.min(COPIED_WORDS / EventRow.TEXT, end - row)];
-    var entry = new Directory.Entry();
+    long wanted = 1L << (rows - 1);
+    for (int i = 0; i < rows; i++) {
+      wanted |= filter.mayAdmit((int) lists.get(timeline, first + i, POSITION)) ? 1L << i : 0;
+    }
     long[] copy = NO_WORDS;
     int copied = 0;
-    for (boolean more = true; more; ) {
-      int rows = 0;
+    while (wanted != 0 && 2 * copied < COPIED_WORDS) {
+      // In a loop of their own, the rows' cache misses overlap.
       int words = 0;
-      for (; row < end && words < COPIED_WORDS; row++) {
-        directory.find(timeline, row, entry);
-        if (!ring.has(entry.place)) {
-          return null;
-        }
-        places[rows++] = entry.place;
-        words += ChunkRing.shape(entry.place);
+      long later = wanted;
+      for (; later != 0 && words < COPIED_WORDS; later &= later - 1) {
+        long place = lists.get(timeline, first + Long.numberOfTrailingZeros(later), PLACE);
+        words += EventRow.length(ring.frame(place)[PageRing.offset(place)]);
       }
-      if (copied + words > copy.length) {
-        copy = Arrays.copyOf(copy, copy.length == 0 ? words : COPIED_WORDS + words);
+      copy = copied + words > copy.length ? Arrays.copyOf(copy, copied + words) : copy;
+      for (; wanted != later; wanted &= wanted - 1) {
+        int row = Long.numberOfTrailingZeros(wanted);
+        EventRow entries = open(timeline, first + row).toFirstBeyond(position);
+        copied = entries.copyAdmitted(filter, copy, copied, row == rows - 1);
       }
-      // It is overwritten or unused, but the compiler keeps the loads, whose cache misses overlap.
-      copy[copied] = ring.touch(places, rows, Integer.MAX_VALUE);
-      for (int i = 0; i < rows; i++) {
-        boolean last = row == end && i == rows - 1;
-        copied = at(places[i]).toFirstBeyond(position).copyAdmitted(filter, copy, copied, last);
-      }
-      more = row < end && 2 * copied < COPIED_WORDS;
     }
     return new EventRow(copy, 0, copied);
   }

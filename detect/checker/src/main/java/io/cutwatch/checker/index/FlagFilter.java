@@ -15,11 +15,14 @@ public final class FlagFilter {
   private final long divided;
 
   private final int buckets;
+  private final int marks;
 
   private FlagFilter(long whole, long divided, int buckets) {
     bits = whole | divided;
     this.divided = divided & ~whole;
     this.buckets = buckets;
+    long halves = bits | bits >>> Integer.SIZE;
+    marks = (char) (halves | halves >>> Character.SIZE);
   }
 
   public static FlagFilter of(int... flags) {
@@ -47,8 +50,19 @@ public final class FlagFilter {
     return Long.rotateLeft(1, flag >> 1);
   }
 
-  boolean admits(int flag, int keyRoute) {
-    long refused = (buckets >> (keyRoute % ChangeLogs.BUCKETS) & 1) == 0 ? divided : 0;
-    return (bits & ~refused & bit(flag)) != 0;
+  /** A row of events has these 16 bits of all its flags together. */
+  static int markOf(int flag) {
+    return 1 << ((flag >> 1) % Character.SIZE);
+  }
+
+  /** Whether it may admit an event of a row whose marks are the low bits of these. */
+  boolean mayAdmit(int rowMarks) {
+    return (marks & rowMarks) != 0;
+  }
+
+  boolean admits(EventRow event) {
+    long bit = bit(event.flag());
+    return (bits & bit) != 0
+        && ((divided & bit) == 0 || (buckets >> (event.route() % ChangeLogs.BUCKETS) & 1) != 0);
   }
 }

@@ -78,7 +78,7 @@ public final class FlagNames {
   }
 
   /** {@code shapes} is the argument of a FLAG record. */
-  synchronized int declare(String name, long shapes) {
+  synchronized void declare(String name, long shapes) {
     int plain = number(name);
     if (shapes != HistoryFormat.FLAG_KEYED) {
       markDeclared(plain);
@@ -86,7 +86,6 @@ public final class FlagNames {
     if (shapes != HistoryFormat.FLAG_PLAIN) {
       markDeclared(plain + 1);
     }
-    return plain;
   }
 
   private synchronized void markDeclared(int flag) {
@@ -94,7 +93,8 @@ public final class FlagNames {
     declared.set(flag);
   }
 
-  private synchronized int number(String name) {
+  /** Returns the plain flag. */
+  synchronized int number(String name) {
     return numbers.computeIfAbsent(
         name,
         added -> {

@@ -47,33 +47,30 @@ public final class Frontier {
   }
 
   /**
-   * Takes in receives: for each a {@link PackedPoint} word of its receiver, then one of its sender.
-   * Call {@link #readThrough} first for all that was read with them, so that few seem to dangle.
-   * Threads may call this at once, for different senders.
-   *
-   * @param newlyBehind gets the senders that the caller must pass to {@link #addBehind}
+   * Takes in a receive that may be the latest of its sender. Tasks may call this and the next at
+   * once, for different senders.
    */
-  void heard(long[] pairs, int words, IntArrayList newlyBehind) {
-    for (int i = 0; i < words; i += 2) {
-      int sender = PackedPoint.timeline(pairs[i + 1]);
-      long sentAt = PackedPoint.time(pairs[i + 1]);
-      // With a mask for a branch, since the comparison goes both ways at random.
-      long isLatest = (lastHeard[sender] - sentAt) >> (Long.SIZE - 1);
-      lastHeard[sender] ^= (lastHeard[sender] ^ sentAt) & isLatest;
-      lastHearer[sender] ^= (lastHearer[sender] ^ pairs[i]) & isLatest;
-      if (sentAt > known[sender]
-          && (firstDangling[sender] == NOT_BEHIND
-              || PackedPoint.time(pairs[i]) < firstDangling[sender])) {
-        if (firstDangling[sender] == NOT_BEHIND) {
-          newlyBehind.addInt(sender);
-        }
-        firstDangling[sender] = PackedPoint.time(pairs[i]);
-      }
+  void heard(int sender, long sentAt, int receiver, long receivedAt) {
+    if (sentAt > lastHeard[sender]) {
+      lastHeard[sender] = sentAt;
+      lastHearer[sender] = PackedPoint.of(receiver, receivedAt);
     }
   }
 
-  synchronized void addBehind(IntArrayList senders) {
-    behind.addAll(senders);
+  /** Call {@link #readThrough} first for all that was read with it, so that few seem to dangle. */
+  void noteIfUnread(int sender, long sentAt, long receivedAt) {
+    if (sentAt <= known[sender]) {
+      return;
+    }
+    if (firstDangling[sender] == NOT_BEHIND) {
+      addBehind(sender);
+      firstDangling[sender] = receivedAt;
+    }
+    firstDangling[sender] = Math.min(firstDangling[sender], receivedAt);
+  }
+
+  private synchronized void addBehind(int sender) {
+    behind.addInt(sender);
   }
 
   /** Forgets those that have caught up, and returns the least {@link #wholeThrough} of the rest. */
@@ -101,9 +98,11 @@ public final class Frontier {
     return known;
   }
 
-  /** The sender's rows leave out a receive of this time. */
-  void omit(int sender, long sentAt) {
+  /** Takes in a receive that the sender's rows leave out. */
+  void omit(int sender, long sentAt, int receiver, long receivedAt) {
     lastOmitted[sender] = Math.max(lastOmitted[sender], sentAt);
+    heard(sender, sentAt, receiver, receivedAt);
+    noteIfUnread(sender, sentAt, receivedAt);
   }
 
   long lastOmitted(int sender) {

@@ -16,10 +16,6 @@ public final class HeapAllowance {
     return used;
   }
 
-  boolean isScarce() {
-    return used > limit / 2;
-  }
-
   private synchronized boolean change(long more) {
     long next = used + more;
     if (more > 0 && next > limit) {

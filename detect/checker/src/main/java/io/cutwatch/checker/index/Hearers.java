@@ -1,21 +1,31 @@
 package io.cutwatch.checker.index;
 
+import static io.cutwatch.checker.index.RowLists.PLACE;
+import static io.cutwatch.checker.index.RowLists.TIME;
+
 /**
  * Reads who has lately heard from one process, some rows at a time, in about the order of sending.
- * Sending leaves no record, so only this lets a search go forwards in time. Only the slabs have it,
- * and they leave out a message that was on its way for very long. Good until the index next reads.
+ * Sending leaves no record, so only this lets a search go forwards in time. Only a {@link PageLog}
+ * has it, which leaves out a message that was on its way for very long. Good until the index next
+ * reads.
  */
-public final class Hearers extends RowReader {
-  private Slabs slabs;
+public final class Hearers {
+  private static final int MAX_ROWS = 16;
+
+  private final RunIndex run;
+  private PageLog log;
   private int timeline;
   private long nextRow;
 
   /** For each, the time that was heard and then the {@link PackedPoint} word of the receiver. */
   private long[] pairs = {};
 
+  @SuppressWarnings("UnusedVariable") // Written so that the compiler keeps the loads.
+  private long touched;
+
   public Hearers(RunIndex run) {
-    super(run);
-    slabs = run.slabs();
+    this.run = run;
+    log = run.log();
   }
 
   /**
@@ -24,20 +34,17 @@ public final class Hearers extends RowReader {
    * time.
    */
   public boolean moveTo(int sender, long time, long latest) {
-    Slabs best = run.revisit().slabsUpTo(latest);
-    if (slabs != best) {
-      slabs = best;
+    PageLog best = run.revisit().logUpTo(latest);
+    if (log != best) {
+      log = best;
     }
-    resume(sender, slabs.bySender.firstAbove(sender, Directory.TIME, time - 1));
-    if (hasRow()) {
-      slabs.bySender.find(sender, nextRow, entry);
-      if (!slabs.ring.has(entry.place)) {
-        slabs.ring.noteMiss();
-        nextRow = slabs.bySender.firstAbove(sender, Directory.PLACE, slabs.ring.lastGone());
-        return false;
-      }
+    resume(sender, log.hearers.firstAbove(sender, TIME, time - 1));
+    if (hasRow() && !log.ring.has(get(nextRow, PLACE))) {
+      log.ring.noteMiss();
+      nextRow = log.hearers.firstAbove(sender, PLACE, log.ring.lastGone());
+      return false;
     }
-    return time > Math.max(slabs.startTime, slabs.frontier.lastOmitted(sender));
+    return time > Math.max(log.startTime, log.frontier.lastOmitted(sender));
   }
 
   /** Goes to a row that {@link #nextRow} gave. */
@@ -46,12 +53,16 @@ public final class Hearers extends RowReader {
     nextRow = row;
   }
 
+  private long get(long row, int word) {
+    return log.hearers.get(timeline, row, word);
+  }
+
   public long nextRow() {
     return nextRow;
   }
 
   public long rowsLeft() {
-    return slabs.bySender.rows(timeline) - nextRow;
+    return log.hearers.end(timeline) - nextRow;
   }
 
   public boolean hasRow() {
@@ -60,35 +71,32 @@ public final class Hearers extends RowReader {
 
   /** Copies about so many more receives, and returns how many. */
   public int read(int wanted) {
-    for (clearRows(); hasRow() && wantsRow(wanted); listRow()) {
-      slabs.bySender.find(timeline, nextRow++, entry);
+    long end = nextRow;
+    int count = 0;
+    for (long most = end + Math.min(MAX_ROWS, rowsLeft()); end < most && count < wanted; end++) {
+      long place = get(end, PLACE);
+      count += PageRing.count(place);
+      touched += ReceiveRow.touch(log.ring, place);
     }
-    touchRows(slabs.ring);
-    if (2 * words > pairs.length) {
-      pairs = new long[4 * words];
+    if (2 * count > pairs.length) {
+      pairs = new long[4 * count];
     }
     long[] to = pairs;
-    int next = 0;
-    for (int row = 0; row < rows; row++) {
-      long[] chunk = slabs.ring.chunk(places[row]);
-      int start = ChunkRing.start(places[row]);
-      int end = start + PackedReceive.rowLength(places[row]);
-      int ageBits = PackedReceive.ageBits(places[row]);
-      long last = rowTimes[row];
-      for (int at = start; at < end; at++, next += 2) {
-        long word = chunk[at];
-        long time = last - PackedReceive.age(word, last, ageBits);
-        to[next] = time;
-        to[next + 1] =
-            PackedPoint.of(PackedReceive.other(word), time + PackedReceive.lag(word, ageBits));
+    for (int next = 0; nextRow < end; nextRow++) {
+      long place = get(nextRow, PLACE);
+      var row = new ReceiveRow(log.ring.frame(place), PageRing.offset(place));
+      for (int i = 0, length = row.count(); i < length; i++, next += 2) {
+        long entry = row.entry(i);
+        to[next] = row.time(entry);
+        to[next + 1] = PackedPoint.of(row.other(entry), row.time(entry) + row.lag(entry));
       }
     }
-    return words;
+    return count;
   }
 
   /** The latest time of the process in the rows up to those that were last read. */
   public long latestSoFar() {
-    return entry.time;
+    return get(nextRow - 1, TIME);
   }
 
   public long sentAt(int index) {
@@ -106,23 +114,16 @@ public final class Hearers extends RowReader {
   /** About the latest time of the process that anyone had heard by this time, which is above 0. */
   public long lastHeardBy(int sender, long time, Effort effort) {
     moveTo(sender, time, time);
-    for (long row = hasRow() ? nextRow : nextRow - 1; row >= 0; row--) {
-      slabs.bySender.find(sender, row, entry);
-      if (!slabs.ring.has(entry.place)) {
-        return Math.min(time, entry.time);
-      }
+    long row = hasRow() ? nextRow : nextRow - 1;
+    long latest = 0;
+    for (; latest == 0 && log.ring.has(get(row, PLACE)); row--) {
       nextRow = row;
       int count = read(1);
       effort.spend(1 + count / 2);
-      long latest = 0;
       for (int i = 0; i < count; i++) {
         latest = receivedAt(i) <= time ? Math.max(latest, sentAt(i)) : latest;
       }
-      if (latest > 0) {
-        slabs.bySender.find(sender, Math.max(0, row - 1), entry);
-        return Math.max(latest, Math.min(time, entry.time));
-      }
     }
-    return slabs.startTime;
+    return Math.max(Math.max(log.startTime, latest), Math.min(time, get(row, TIME)));
   }
 }

@@ -64,32 +64,29 @@ public abstract sealed class IndexedRecords extends RecordState permits Timeline
     summaries.freeThrough(run.base().cutoff(history).time());
   }
 
-  /** A note stays with its event, and so do the entries of a vector clock. */
-  void startBlockIfWhole(long offset, HistoryDecoder record) {
-    if (!awaitsEvent()) {
-      Block.Start start = startBlock(offset, record);
-      long[] summary = summaries.takeIfDue(offset, start.time(), run.recordsRead());
-      run.tables()
-          .bandOf(number())
-          .scratchWrites
-          .add(
-              () -> {
-                blocks.start(start);
-                summaries.add(start.time(), summary);
-              });
-    }
+  /** At the end of the record that was just encoded. */
+  void startBlock(long offset, HistoryDecoder record) {
+    markBlock(offset);
+    Block.Start start = startOf(offset, record);
+    long[] summary = summaries.takeIfDue(offset, start.time(), run.recordsRead());
+    run.tables()
+        .bandOf(number())
+        .scratchWrites
+        .add(
+            () -> {
+              blocks.start(start);
+              summaries.add(start.time(), summary);
+            });
   }
 
-  private Block.Start startBlock(long offset, HistoryDecoder record) {
-    markBlock(offset);
+  private static Block.Start startOf(long offset, HistoryDecoder record) {
     return new Block.Start(offset, record.time(), record.position(), record.wall());
   }
 
   /** Takes the OPEN record, which ends at this offset. */
   void startRecords(HistoryDecoder open, long endOffset) {
     openedWall = open.wall();
-    markOpened(open.direct());
-    blocks.start(startBlock(endOffset, open));
+    blocks.start(startOf(endOffset, open));
   }
 
   public long history() {
@@ -114,11 +111,6 @@ public abstract sealed class IndexedRecords extends RecordState permits Timeline
 
   private long peerWord(int peer) {
     return declared.isShelved() ? summaries.shelvedPeer(peer) : declared.peerWord(peer);
-  }
-
-  /** The {@link PackedPoint} word of a receive. */
-  long heard(long peer, long sentAt) {
-    return PackedPoint.of(PackedPoint.timeline(peerWord(declared.peer(peer))), sentAt);
   }
 
   /**
@@ -181,18 +173,18 @@ public abstract sealed class IndexedRecords extends RecordState permits Timeline
 
   /** At the last entry by this time, or at a SKIP with the state after that. */
   private EventRow stateBy(long time) {
-    EventRow found = stateInSlabs(time);
+    EventRow found = stateInLogs(time);
     return found != null ? found : blocks.at(time).eventBy(time);
   }
 
-  private @Nullable EventRow stateInSlabs(long time) {
+  private @Nullable EventRow stateInLogs(long time) {
     if (time <= 0) {
       return EventRow.ofState(0, 0, openedWall);
     }
-    Slabs again = run.revisit().slabsWith(number(), time + 1);
-    EventRow found = again == null ? null : again.events.stateBy(number(), time, openedWall);
+    PageLog again = run.revisit().logWith(number(), time + 1);
+    EventRow found = again == null ? null : again.rows.events.stateBy(number(), time, openedWall);
     if (found == null && time > blocksTime) {
-      found = run.slabs().events.stateBy(number(), time, openedWall);
+      found = run.log().rows.events.stateBy(number(), time, openedWall);
     }
     return found;
   }
@@ -208,20 +200,20 @@ public abstract sealed class IndexedRecords extends RecordState permits Timeline
    * It may leave out changes that the filter does not admit.
    */
   EventRow copyEventsBeyond(long passed, FlagFilter filter) {
-    EventRow found = copyFromSlabs(passed, filter);
-    return found != null ? found : copyFromBlock(passed);
+    EventRow found = copyFromLogs(passed, filter);
+    return found != null ? found : copyFromBlock(passed, filter);
   }
 
-  @Nullable EventRow copyFromSlabs(long passed, FlagFilter filter) {
+  @Nullable EventRow copyFromLogs(long passed, FlagFilter filter) {
     EventRow found = run.revisit().copyEventsBeyond(number(), passed, filter);
     if (found == null && passed >= blocksPosition) {
-      found = run.slabs().events.copyBeyond(number(), passed, filter);
+      found = run.log().rows.events.copyBeyond(number(), passed, filter);
     }
     return found;
   }
 
-  EventRow copyFromBlock(long passed) {
-    return blocks.after(passed).eventBeyond(passed).copyRest();
+  EventRow copyFromBlock(long passed, FlagFilter filter) {
+    return blocks.after(passed).copyBeyond(passed, filter);
   }
 
   /** How many events there are up to this time; inside a gap, how many before the gap. */
@@ -238,7 +230,7 @@ public abstract sealed class IndexedRecords extends RecordState permits Timeline
     if (hasNoEventAfter(time)) {
       return 0;
     }
-    EventRow found = stateInSlabs(time);
+    EventRow found = stateInLogs(time);
     if (found != null) {
       return position() - found.position();
     }
@@ -299,10 +291,10 @@ public abstract sealed class IndexedRecords extends RecordState permits Timeline
     summaries.load(in, isDirect() || !isOpened() ? known() : known() + 1);
     blocksTime = known();
     blocksPosition = position();
-    Slabs slabs = run.slabs();
-    slabs.frontier.load(in, number());
-    slabs.frontier.readThrough(number(), known());
-    slabs.omitReceives(number(), lastReceiveTime(), slabs.frontier.lastHeard(number()));
-    slabs.omitEvents(number(), known(), position(), latestWall());
+    PageLog log = run.log();
+    log.frontier.load(in, number());
+    log.frontier.readThrough(number(), known());
+    log.rows.startAfter(number(), lastReceiveTime(), known(), position(), latestWall());
+    log.hearers.add(number(), log.frontier.lastHeard(number()), PageRing.GONE, 0, 0);
   }
 }

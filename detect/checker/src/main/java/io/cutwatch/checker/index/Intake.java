@@ -6,6 +6,7 @@ import io.cutwatch.model.Pieces;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /**
@@ -95,7 +96,7 @@ final class Intake {
   }
 
   /**
-   * A snapshot has no slabs, so the watches will read the end of each live history again. Unless
+   * A snapshot has no pages, so the watches will read the end of each live history again. Unless
    * the source is told beforehand, each such read may wait for another node in turn.
    */
   void restored() {
@@ -209,7 +210,6 @@ final class Intake {
     }
     flooded = false;
     if (hasBacklog()) {
-      run.changes().beginStep();
       readPass(tasks, passBytes());
     }
     backlogHasAll &= backlog.isSwamped();
@@ -252,8 +252,7 @@ final class Intake {
             backlog.readAheadSize(memoryBytes),
             backlog.freeReadAheads(memoryBytes) / count,
             count);
-    List<SlabWriter> writers = run.slabs().begin(count);
-    List<DecodeTask> chosen = decodeTasks(writers);
+    List<DecodeTask> chosen = decodeTasks(count);
     chosen.forEach(decodeTask -> decodeTask.assign(work));
     List<Runnable> all = new ArrayList<>(chosen);
     if (pages.hasSpilled()) {
@@ -267,7 +266,7 @@ final class Intake {
     backlog.endPass(
         chosen.stream().mapToLong(task -> task.backlogBytesRead).sum(),
         chosen.stream().mapToLong(task -> task.readAheadBytesMade).sum());
-    publish(chosen, writers, tasks);
+    publish(chosen, tasks);
   }
 
   static int tasksFor(long bytes, TaskRunner tasks) {
@@ -275,28 +274,23 @@ final class Intake {
         Math.max(1, Math.min(Math.min(MAX_TASKS, tasks.parallelism()), bytes / BYTES_PER_TASK));
   }
 
-  private List<DecodeTask> decodeTasks(List<SlabWriter> writers) {
-    int count = writers.size();
+  private List<DecodeTask> decodeTasks(int count) {
     while (decodeTasks.size() < count) {
-      decodeTasks.add(new DecodeTask(run, writers.get(decodeTasks.size()), decodeTasks.size()));
+      decodeTasks.add(new DecodeTask(run, decodeTasks.size()));
     }
     return decodeTasks.subList(0, count);
   }
 
-  private void publish(List<DecodeTask> chosen, List<SlabWriter> writers, TaskRunner tasks) {
-    long recordsBefore = records;
-    for (DecodeTask decodeTask : chosen) {
-      decodeTask.publishProgress();
-      records += decodeTask.receivesRead + decodeTask.eventsRead;
-      decodeTask.missed.forEach(timeline -> backlog.add(timeline.number()));
-    }
-
-    Runnable logChanges = () -> chosen.forEach(decodeTask -> decodeTask.changes.moveToLogs());
-    var chores = new ArrayList<Runnable>(List.of(logChanges, run.tables()::writeToScratch));
+  private void publish(List<DecodeTask> chosen, TaskRunner tasks) {
+    chosen.forEach(task -> task.missed.forEach(timeline -> backlog.add(timeline.number())));
+    List<Consumer<List<Page>>> chores = new ArrayList<>();
+    chores.add(run.changes()::add);
+    chores.add(encoded -> run.tables().writeToScratch());
     if (pages.hasSpilled()) {
-      chores.add(() -> pages.readAhead(3 * passBytes()));
+      chores.add(encoded -> pages.readAhead(3 * passBytes()));
     }
-    run.slabs().finish(writers, records - recordsBefore, chores, tasks);
+    List<Transposer> parts = chosen.stream().map(task -> task.transposer).toList();
+    records += run.log().endPass(parts, chores, tasks);
     run.changed();
   }
 

@@ -1,6 +1,7 @@
 package io.cutwatch.checker.index;
 
 import java.util.BitSet;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +41,12 @@ public final class Interest {
 
   public boolean coversKey(int route) {
     return keyRoutes == null || keyRoutes.contains(route);
+  }
+
+  /** As the next, but it mostly has no need of the timeline, which would be a cache miss. */
+  boolean covers(int number, IntFunction<Timeline> timelines) {
+    return processes == null
+        || (asked.get(number) ? admitted.get(number) : covers(timelines.apply(number)));
   }
 
   /** The timeline must have been opened. */

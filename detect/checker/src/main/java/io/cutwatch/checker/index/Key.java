@@ -54,15 +54,8 @@ public final class Key {
     return number >= 0 ? of(number) : ofWords(pack(utf8, from, length));
   }
 
-  /** The key of the change of this flag that was just read. */
-  static Key ofChange(int flag, HistoryDecoder record) {
-    if (!FlagNames.isKeyed(flag)) {
-      return NONE;
-    }
-    return record.keyNumber() == HistoryDecoder.TEXT_KEY ? ofText(record) : of(record.keyNumber());
-  }
-
-  private static Key ofText(HistoryDecoder record) {
+  /** The key of the change that was just read, which was spelled as text. */
+  static Key ofText(HistoryDecoder record) {
     byte[] bytes = record.keyBytes();
     int length = record.keyLength();
     Key key = of(bytes, record.keyOffset(), length);

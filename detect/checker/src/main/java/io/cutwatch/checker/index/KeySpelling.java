@@ -30,9 +30,13 @@ public final class KeySpelling {
   private boolean beganOld;
   private boolean hasOldKey;
 
-  public void takeOpen(HistoryDecoder open) {
+  static boolean beginsOld(HistoryDecoder open) {
     boolean isLive = (open.argument() & HistoryFormat.OPEN_SCRIPTED) == 0;
-    beganOld = isLive && open.version() < FIRST_VERSION_OF_TODAYS;
+    return isLive && open.version() < FIRST_VERSION_OF_TODAYS;
+  }
+
+  public void takeOpen(HistoryDecoder open) {
+    beganOld = beginsOld(open);
     hasOldKey = (open.argument() & HistoryFormat.OPEN_OLD_SPELLING) != 0;
   }
 

@@ -13,7 +13,7 @@ final class Landmark {
 
   private static final int NEVER = Integer.MAX_VALUE;
 
-  private final Slabs slabs;
+  private final PageLog log;
   private final Receives receives;
 
   private long ownTime;
@@ -32,8 +32,8 @@ final class Landmark {
 
   private int searched;
 
-  Landmark(Slabs slabs, Receives receives) {
-    this.slabs = slabs;
+  Landmark(PageLog log, Receives receives) {
+    this.log = log;
     this.receives = receives;
   }
 
@@ -84,7 +84,7 @@ final class Landmark {
   void extendPast(long timelines) {
     for (long left = timelines; left > 0 && searched < found.size(); left--) {
       int timeline = found.getInt(searched++);
-      if (slabs.frontier.isDirect(timeline)) {
+      if (log.frontier.isDirect(timeline)) {
         searchPast(timeline);
       }
     }
@@ -93,7 +93,7 @@ final class Landmark {
   private void searchPast(int timeline) {
     int left = RECEIVES_IN_VAIN;
     for (long time = past[timeline];
-        left > 0 && time > 0 && receives.readFrom(slabs, timeline, 0, time, left);
+        left > 0 && time > 0 && receives.readFrom(log.rows, timeline, 0, time, left);
         time = receives.rest()) {
       for (int i = 0; i < receives.size(); i++, left--) {
         int sender = PackedPoint.timeline(receives.heard(i));
@@ -109,21 +109,20 @@ final class Landmark {
     }
   }
 
-  /**
-   * Looks whether a timeline's latest receives put it in the future. Decode tasks call this at
-   * once.
-   */
-  void extendFuture(int timeline, long[] pairs, int from, int to) {
-    if (timeline >= past.length || future[timeline] != NEVER) {
-      return;
-    }
-    for (int i = from; i < to; i++) {
-      long heard = pairs[2 * i + 1];
-      int sender = PackedPoint.timeline(heard);
-      if (sender < past.length && isInFuture(sender, PackedPoint.time(heard))) {
-        future[timeline] = (int) Math.min(NEVER, PackedPoint.time(pairs[2 * i]) - ownTime);
+  /** Looks whether a row of receives puts its timeline in the future. Tasks call this at once. */
+  void extendFuture(long[] page, int at) {
+    var row = new ReceiveRow(page, at);
+    for (int i = 0; i < row.count(); i++) {
+      long entry = row.entry(i);
+      int sender = row.other(entry);
+      if (sender < past.length && isInFuture(sender, row.time(entry) - row.lag(entry))) {
+        future[row.timeline()] = (int) Math.min(NEVER, row.time(entry) - ownTime);
         return;
       }
     }
+  }
+
+  boolean mayGainFollower(int timeline) {
+    return timeline < past.length && future[timeline] == NEVER;
   }
 }

@@ -2,13 +2,14 @@ package io.cutwatch.checker.index;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
  * Shows with no search that a recent point follows an old one: a {@link Landmark} lies between
  * them. Keys that rest between holders are the commonest case, and their ends are out of every
  * cache. It keeps the newest landmark, and the one before for those that have yet to hear of that.
- * For readers that are behind it keeps earlier ones too, about as far back as its slabs can reach.
+ * For readers that are behind it keeps earlier ones too, about as far back as its pages can reach.
  */
 public final class Landmarks {
   /**
@@ -19,8 +20,8 @@ public final class Landmarks {
   /** Spreads the search of a landmark's past over several steps. */
   private static final int RECORDS_PER_SEARCHED_PROCESS = 64;
 
-  /** The records between two landmarks take at least this much of the slabs for each process. */
-  private static final int SLAB_BYTES_PER_PROCESS = 16 * RECORDS_PER_PROCESS;
+  /** The records between two landmarks take at least this much of the log for each process. */
+  private static final int LOG_BYTES_PER_PROCESS = 10 * RECORDS_PER_PROCESS;
 
   private static final int MOST_EARLIER = 128;
 
@@ -31,7 +32,7 @@ public final class Landmarks {
   /** Those before the two, the oldest first. */
   private final List<Landmark> earlier = new ArrayList<>();
 
-  private long slabBytes;
+  private long logBytes;
   private Landmark newest;
   private Landmark older;
   private long recordsSinceReview;
@@ -40,18 +41,18 @@ public final class Landmarks {
   private int followers;
   private int followersOfOlder;
 
-  Landmarks(RunIndex run, Slabs slabs) {
+  Landmarks(RunIndex run, PageLog log) {
     this.run = run;
-    frontier = slabs.frontier;
+    frontier = log.frontier;
     var receives = new Receives(run);
-    blank = () -> new Landmark(slabs, receives);
+    blank = () -> new Landmark(log, receives);
     newest = blank.get();
     older = blank.get();
   }
 
-  /** The slabs may take so much. */
+  /** The log may take so much. */
   void resize(long bytes) {
-    slabBytes = bytes;
+    logBytes = bytes;
   }
 
   /** The fewest records between two landmarks, with so many live processes. */
@@ -78,28 +79,28 @@ public final class Landmarks {
         || (before > 1 && earlier.get(before - 2).isBetween(target, least, from, time));
   }
 
-  /** Takes one run of a {@link ReceiveBatch}. Thread-safe. */
-  void heard(long[] pairs, int from, int to) {
-    int timeline = PackedPoint.timeline(pairs[2 * from]);
-    if (frontier.isDirect(timeline)) {
-      newest.extendFuture(timeline, pairs, from, to);
+  /** Takes a timeline's {@link ReceiveRow}. Tasks may call this at once. */
+  void heard(int timeline, long[] page, int at) {
+    if (newest.mayGainFollower(timeline) && frontier.isDirect(timeline)) {
+      newest.extendFuture(page, at);
     }
   }
 
   /**
    * Call while no decode task runs, once they have read so many records.
    *
-   * @param heard a {@link PackedPoint} word of a recent receive, as a place for the next landmark;
-   *     or 0
+   * @param sample gives a {@link PackedPoint} word of a recent receive, as a place for the next
+   *     landmark; or 0
    */
-  void update(long records, long heard, int live, int timelines) {
+  void update(long records, LongSupplier sample, int live, int timelines) {
     newest.extendPast(1 + records / RECORDS_PER_SEARCHED_PROCESS);
     recordsSinceReview += records;
+    long heard = recordsSinceReview >= spacing(live) ? sample.getAsLong() : 0;
     int sender = PackedPoint.timeline(heard);
     long time = heard == 0 ? 0 : Math.min(PackedPoint.time(heard), frontier.known(sender));
     // One in the backlog of a late host would be of no use to those who keep up.
     long least = run.watermark().hasLate() ? newest.time() : 0;
-    if (recordsSinceReview >= spacing(live) && time > least && frontier.isDirect(sender)) {
+    if (time > least && frontier.isDirect(sender)) {
       recordsSinceReview = 0;
       int before = followers;
       followers = newest.countFollowers();
@@ -116,7 +117,7 @@ public final class Landmarks {
     if (2 * followers >= followersOfOlder) {
       earlier.add(older);
       older = newest;
-      long most = Math.min(MOST_EARLIER, slabBytes / SLAB_BYTES_PER_PROCESS / timelines);
+      long most = Math.min(MOST_EARLIER, logBytes / LOG_BYTES_PER_PROCESS / timelines);
       newest = blank.get();
       while (earlier.size() > most) {
         newest = earlier.remove(0);

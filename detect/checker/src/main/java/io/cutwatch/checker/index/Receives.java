@@ -1,19 +1,33 @@
 package io.cutwatch.checker.index;
 
+import static io.cutwatch.checker.index.RowLists.PLACE;
+import static io.cutwatch.checker.index.RowLists.TIME;
+
 import java.util.Arrays;
 
 /**
  * A copy of some consecutive receives of one history, newest first, which can be filled again and
  * again. A copy never ends among the entries of one vector clock, which share a time.
  */
-public final class Receives extends RowReader {
+public final class Receives {
+  private static final int TOUCHED_ROWS = 16;
+  private static final int SIGN = Long.SIZE - 1;
+
+  /** So many of a row cost hardly more than one. */
+  private static final int LEAST_COPIED = 16;
+
+  private final RunIndex run;
+
+  @SuppressWarnings("UnusedVariable") // Written so that the compiler keeps the loads.
+  private long touched;
+
   /** For each, the history's time and then the {@link PackedPoint} word of the sender. */
   private long[] pairs = new long[2];
 
   private int size;
 
   public Receives(RunIndex run) {
-    super(run);
+    this.run = run;
   }
 
   public int size() {
@@ -44,75 +58,81 @@ public final class Receives extends RowReader {
    * @param after a lower time, up to which none is needed
    */
   public void read(int timeline, long after, long through, int wanted) {
-    Slabs again = run.revisit().slabsWith(timeline, through);
-    if (again != null && readFrom(again, timeline, after, through, wanted)) {
+    PageLog again = run.revisit().logWith(timeline, through);
+    if (again != null && readFrom(again.rows, timeline, after, through, wanted)) {
       run.revisit().noteUse(timeline);
-    } else if (!readFrom(run.slabs(), timeline, after, through, wanted)) {
-      readFrom(run.numbered(timeline).blocks().at(through), through, wanted);
+    } else if (!readFrom(run.log().rows, timeline, after, through, wanted)) {
+      readFrom(run.numbered(timeline).blocks().at(through).rows, 0, after, through, wanted);
     }
   }
 
-  /** As {@link #read}, but false if these slabs no longer have that time. */
-  boolean readFrom(Slabs slabs, int timeline, long after, long through, int wanted) {
-    Directory directory = slabs.byReceiver;
-    long row = directory.firstAbove(timeline, Directory.TIME, through);
-    row = Math.min(row, directory.rows(timeline) - 1);
+  /** As {@link #read}, but false if these rows no longer have that time. */
+  boolean readFrom(Rows rows, int timeline, long after, long through, int wanted) {
+    RowLists lists = rows.receives;
+    long row = Math.min(lists.firstAbove(timeline, TIME, through), lists.end(timeline) - 1);
+    touch(lists, timeline, row, after, wanted);
     size = 0;
-    boolean more = hasRow(slabs, timeline, row, after);
-    do {
-      for (clearRows(); more && wantsRow(Math.max(1, wanted - size)); ) {
-        listRow();
-        more = hasRow(slabs, timeline, --row, after);
+    long rest;
+    for (; ; row--) {
+      rest = lists.get(timeline, row, TIME);
+      long place = lists.get(timeline, row, PLACE);
+      if (rest <= after || !rows.ring.has(place) || (size >= wanted && rest != time(size - 1))) {
+        break;
       }
-      unpack(slabs.ring, through);
-    } while (more && (2 * size < wanted || entry.time == time(0)));
-    while (size > 0 && time(size - 1) == entry.time) {
+      long uncopied = copy(rows.ring, place, through, wanted);
+      if (uncopied > 0) {
+        rest = uncopied;
+        break;
+      }
+    }
+    while (size > 0 && time(size - 1) == rest) {
       size--;
     }
-    pairs[2 * size] = entry.time;
-    return entry.time < through;
+    pairs[2 * size] = rest;
+    return rest < through;
   }
 
-  private boolean hasRow(Slabs slabs, int timeline, long row, long after) {
-    if (row < 0) {
-      entry.time = 0;
-      return false;
-    }
-    slabs.byReceiver.find(timeline, row, entry);
-    return entry.time > after && slabs.ring.has(entry.place);
-  }
-
-  private void unpack(ChunkRing ring, long through) {
-    touchRows(ring);
-    long[] to = roomFor(size + words);
-    int next = 2 * size;
-    for (int row = 0; row < rows; row++) {
-      long[] chunk = ring.chunk(places[row]);
-      int start = ChunkRing.start(places[row]);
-      int ageBits = PackedReceive.ageBits(places[row]);
-      long last = rowTimes[row];
-      for (int at = start + PackedReceive.rowLength(places[row]) - 1; at >= start; at--) {
-        long word = chunk[at];
-        long time = last - PackedReceive.age(word, last, ageBits);
-        to[next] = time;
-        to[next + 1] =
-            PackedPoint.of(PackedReceive.other(word), time - PackedReceive.lag(word, ageBits));
-        // By its sign, a later one is overwritten.
-        next += (int) ((time - through - 1) >> (Long.SIZE - 1)) & 2;
+  /** A history's rows lie far apart. In a loop of their own, their cache misses overlap. */
+  private void touch(RowLists lists, int timeline, long last, long after, int wanted) {
+    int count = 0;
+    for (long row = last; count < wanted && row > last - TOUCHED_ROWS; row--) {
+      long place = lists.get(timeline, row, PLACE);
+      if (!lists.ring.has(place) || lists.get(timeline, row, TIME) <= after) {
+        return;
       }
+      touched += ReceiveRow.touch(lists.ring, place);
+      count += row == last ? PageRing.count(place) / 2 : PageRing.count(place);
+    }
+  }
+
+  /** Copies what is wanted of a row. Returns the time of the latest that it left out, or 0. */
+  private long copy(PageRing ring, long place, long through, int wanted) {
+    var row = new ReceiveRow(ring.frame(place), PageRing.offset(place));
+    int count = row.count();
+    if (row.latestTime() > through) {
+      // By signs, since each branch would go both ways at random.
+      count = -1;
+      for (int left = row.count() + 1; left > 1; left -= left / 2) {
+        count += left / 2 & (int) ((row.time(row.entry(count + left / 2)) - through - 1) >> SIGN);
+      }
+      count++;
+    }
+    int left = Math.max(0, count - Math.max(LEAST_COPIED, wanted - size));
+    long[] to = roomFor(size + count);
+    int next = 2 * size;
+    long uncopied = 0;
+    for (int i = count - 1; i >= 0; i--, next += 2) {
+      long entry = row.entry(i);
+      long time = row.time(entry);
+      if (i < left && time != to[next - 2]) {
+        uncopied = time;
+        break;
+      }
+      to[next] = time;
+      to[next + 1] = PackedPoint.of(row.other(entry), time - row.lag(entry));
     }
     size = next / 2;
-  }
-
-  private void readFrom(Block block, long through, int wanted) {
-    int next = block.countReceivesBy(through) - 1;
-    for (size = 0;
-        next >= 0 && (size < wanted || block.receivedAt(next) == time(size - 1));
-        next--) {
-      roomFor(size + 1)[2 * size] = block.receivedAt(next);
-      pairs[2 * size++ + 1] = block.heard(next);
-    }
-    pairs[2 * size] = next >= 0 ? block.receivedAt(next) : block.extent.time();
+    return uncopied;
   }
 
   private long[] roomFor(int receives) {

@@ -31,30 +31,53 @@ public sealed class RecordState permits IndexedRecords {
   private static final long VECTOR = 1;
   private static final long DIRECT = 2;
 
+  /** With either of those, if {@link KeySpelling#beginsOld}. */
+  private static final long OLD_KEYS = 4;
+
   /** A note has been read, but not yet its event. */
   private static final long NOTE_WAITS = Long.MAX_VALUE;
 
   final Declarations declared;
   private final ReadTables tables;
   private int number;
+  private int at;
 
   RecordState(ReadTables tables, int timeline) {
     this.tables = tables;
     number = timeline;
+    at = WORDS * timeline;
     declared = new Declarations(tables.bandOf(timeline), timeline);
+  }
+
+  private RecordState(RecordState history, Block.Extent block) {
+    tables = new ReadTables();
+    tables.recordStates = new long[WORDS];
+    number = history.number;
+    declared = history.declared;
+    set(STAMPS, history.get(STAMPS) & ~OLD_KEYS);
+    set(KNOWN, block.time());
+    set(POSITION, block.position());
+    set(WALL, block.wall());
+    set(LAST_ENTRY, block.time());
+  }
+
+  /** A state of its own, from which the history can be encoded again. */
+  final RecordState rewound(Block.Extent block) {
+    return new RecordState(this, block);
   }
 
   final void moveTo(int timeline) {
     number = timeline;
+    at = WORDS * timeline;
     declared.moveTo(tables.bandOf(timeline), timeline);
   }
 
   private long get(int word) {
-    return tables.recordStates[WORDS * number + word];
+    return tables.recordStates[at + word];
   }
 
   private void set(int word, long value) {
-    tables.recordStates[WORDS * number + word] = value;
+    tables.recordStates[at + word] = value;
   }
 
   /** Has the decoder go on from the last record that was read. */
@@ -73,8 +96,12 @@ public sealed class RecordState permits IndexedRecords {
     set(WALL, record.wall());
   }
 
-  final void markOpened(boolean direct) {
-    set(STAMPS, direct ? DIRECT : VECTOR);
+  final void markOpened(boolean direct, boolean oldKeys) {
+    set(STAMPS, (direct ? DIRECT : VECTOR) | (oldKeys ? OLD_KEYS : 0));
+  }
+
+  final boolean mayHaveOldKeys() {
+    return (get(STAMPS) & OLD_KEYS) != 0;
   }
 
   final void markBlock(long offset) {
@@ -90,7 +117,7 @@ public sealed class RecordState permits IndexedRecords {
     return isNoted() || get(LAST_RECEIVE) > known();
   }
 
-  private boolean isNoted() {
+  final boolean isNoted() {
     return get(LAST_NOTE) == NOTE_WAITS;
   }
 
@@ -102,27 +129,15 @@ public sealed class RecordState permits IndexedRecords {
     set(LAST_RECEIVE, time);
   }
 
-  final void addChange(
-      boolean raised, int flag, Key key, HistoryDecoder record, EventRowDraft events) {
-    events.addChange(raised, flag, key, record, isNoted());
-    addedEvent(record.time());
-  }
-
-  final void addEvent(int type, HistoryDecoder record, EventRowDraft events) {
-    events.addEvent(type, record, isNoted(), latestWall());
-    addedEvent(record.time());
-  }
-
-  private void addedEvent(long time) {
+  final void addedEvent(long time) {
     set(LAST_ENTRY, time);
     if (isNoted()) {
       set(LAST_NOTE, time);
     }
   }
 
-  final void addSkip(HistoryDecoder record, EventRowDraft events) {
-    events.addSkip(record, lastEntryTime(), position());
-    set(LAST_ENTRY, record.time());
+  final void addedSkip(long time) {
+    set(LAST_ENTRY, time);
   }
 
   final long lastEntryTime() {
@@ -148,7 +163,7 @@ public sealed class RecordState permits IndexedRecords {
 
   /** Whether what it heard must be followed further to make a clock. */
   public final boolean isDirect() {
-    return get(STAMPS) == DIRECT;
+    return (get(STAMPS) & DIRECT) != 0;
   }
 
   /** Every record up to this time has been read. */

@@ -1,12 +1,9 @@
 package io.cutwatch.checker.index;
 
-import static io.cutwatch.history.HistoryFormat.NOTE;
-import static io.cutwatch.history.HistoryFormat.SKIP;
-
-import io.cutwatch.history.HistoryDecoder;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** Decodes some histories' part of one pass of a {@link Rereading}. */
+/** Encodes some histories' part of one pass of a {@link Rereading}. */
 final class RereadTask implements Runnable {
   private static final int LEAST_BUFFER_BYTES = 1024;
   private static final int MOST_BUFFER_BYTES = 64 << 10;
@@ -18,13 +15,10 @@ final class RereadTask implements Runnable {
     boolean readLately;
     boolean usedLately;
 
-    private boolean begun;
+    /** Null until it has begun. */
+    private @Nullable RecordState state;
+
     private long offset;
-    private long time;
-    private long position;
-    private long wall;
-    private long lastEntryTime;
-    private boolean noted;
 
     /** The source has been told of the next fetch. */
     private boolean announced;
@@ -40,7 +34,7 @@ final class RereadTask implements Runnable {
     }
 
     boolean hasReached(long until) {
-      return time >= Math.min(until, timeline.known());
+      return (state == null ? 0 : state.known()) >= Math.min(until, timeline.known());
     }
   }
 
@@ -53,26 +47,25 @@ final class RereadTask implements Runnable {
   record Work(List<Place> due, long untilTime, long mostBytes, long bufferBytes, int tasks) {}
 
   private final RunIndex run;
-  private final SlabWriter writer;
+  private final PageLog log;
   private final int number;
-  private final HistoryDecoder record = new HistoryDecoder();
-  private final ReceiveBatch receives = new ReceiveBatch();
-  private final EventRowDraft events = new EventRowDraft();
+  private final PageEncoder encoder;
   private Work work = new Work(List.of(), 0, 0, 0, 1);
 
   long bytesRead;
-  long recordsRead;
+  final Transposer transposer;
 
-  RereadTask(RunIndex run, SlabWriter writer, int number) {
+  RereadTask(RunIndex run, PageLog log, int number) {
     this.run = run;
-    this.writer = writer;
+    this.log = log;
+    transposer = new Transposer(log);
+    encoder = new PageEncoder(null, transposer::add);
     this.number = number;
   }
 
   void assign(Work next) {
     work = next;
     bytesRead = 0;
-    recordsRead = 0;
   }
 
   @Override
@@ -87,6 +80,8 @@ final class RereadTask implements Runnable {
         read(place);
       }
     }
+    encoder.finish();
+    transposer.sort();
   }
 
   private boolean isOwn(Place place) {
@@ -95,14 +90,15 @@ final class RereadTask implements Runnable {
 
   /** Each fetch may wait for another node, so they must overlap. */
   private void announce(Place place) {
-    long offset = place.begun ? place.offset + place.to - place.from : firstBlock(place).offset();
+    long offset =
+        place.state != null ? place.offset + place.to - place.from : firstBlock(place).offset();
     int length = fetchLength(place, offset, 0);
     run.source().prefetch(place.timeline.history(), offset, length);
     place.announced = length > 0;
   }
 
   private Block.Extent firstBlock(Place place) {
-    return place.timeline.blocks().extentAt(writer.slabs.startTime);
+    return place.timeline.blocks().extentAt(log.startTime);
   }
 
   private int fetchLength(Place place, long offset, int leftOver) {
@@ -113,45 +109,34 @@ final class RereadTask implements Runnable {
 
   private void read(Place place) {
     Timeline timeline = place.timeline;
-    if (!place.begun) {
-      begin(place);
-    }
+    RecordState state = place.state == null ? begin(place) : place.state;
     if (timeline.declared.isShelved()) {
+      encoder.writeWaiting();
       timeline.unshelvePeers();
     }
-    record.resume(timeline.isDirect(), place.time, place.position, place.wall);
     long until = Math.min(work.untilTime, timeline.known());
-    for (decode(place, until);
-        record.time() < until && bytesRead < work.mostBytes;
-        decode(place, until)) {
+    for (encode(place, state, until);
+        state.known() < until && bytesRead < work.mostBytes;
+        encode(place, state, until)) {
       fetch(place);
     }
-    addReceives(timeline);
-    if (events.hasEntry()) {
-      writer.addEvents(timeline.number(), events);
-    }
-    place.time = record.time();
-    place.position = record.position();
-    place.wall = record.wall();
+    encoder.leave();
     place.readLately = true;
-    writer.reach(timeline.number(), place.time);
-    if (place.bytes.length > 2 * work.bufferBytes || place.time == timeline.known()) {
+    log.frontier.readThrough(timeline.number(), state.known());
+    if (place.bytes.length > 2 * work.bufferBytes || state.known() == timeline.known()) {
       place.bytes = NO_BYTES;
       place.from = 0;
       place.to = 0;
     }
   }
 
-  private void begin(Place place) {
+  private RecordState begin(Place place) {
     Block.Extent block = firstBlock(place);
-    place.begun = true;
     place.offset = block.offset();
-    place.time = block.time();
-    place.position = block.position();
-    place.wall = block.wall();
-    place.lastEntryTime = block.time();
-    writer.slabs.omitReceives(place.timeline.number(), block.time(), 0);
-    writer.slabs.omitEvents(place.timeline.number(), block.time(), block.position(), block.wall());
+    place.state = place.timeline.rewound(block);
+    log.rows.startAfter(
+        place.timeline.number(), block.time(), block.time(), block.position(), block.wall());
+    return place.state;
   }
 
   private void fetch(Place place) {
@@ -164,47 +149,10 @@ final class RereadTask implements Runnable {
   }
 
   /** Reads on until the time, or until the bytes run out. */
-  private void decode(Place place, long until) {
-    Declarations declared = place.timeline.declared;
-    record.feed(place.bytes, place.from, place.to);
-    do {
-      if (!receives.hasRoom()) {
-        addReceives(place.timeline);
-      }
-      receives.readSome(record, declared, until);
-    } while (record.time() < until && readOne(place, declared));
-    bytesRead += record.offset() - place.from;
-    place.offset += record.offset() - place.from;
-    place.from = record.offset();
-  }
-
-  private boolean readOne(Place place, Declarations declared) {
-    long wallBefore = record.wall();
-    long positionBefore = record.position();
-    int type = record.next();
-    if (type == HistoryDecoder.HEARD) {
-      receives.add(record, declared);
-    } else if (type == SKIP) {
-      events.addSkip(record, place.lastEntryTime, positionBefore);
-      place.lastEntryTime = record.time();
-    } else if (record.position() > positionBefore) {
-      events.addAny(type, record, declared, place.noted, wallBefore);
-      place.lastEntryTime = record.time();
-      place.noted = false;
-      recordsRead++;
-    }
-    place.noted |= type == NOTE;
-    if (events.isFull()) {
-      writer.addEvents(place.timeline.number(), events);
-    }
-    return type != HistoryDecoder.INCOMPLETE;
-  }
-
-  private void addReceives(Timeline timeline) {
-    receives.endRun();
-    recordsRead += receives.size;
-    receives.nameSenders(
-        run.tables().bandOf(timeline.number()), timeline.number() - Band.slotOf(timeline.number()));
-    writer.addReceives(receives);
+  private void encode(Place place, RecordState state, long until) {
+    encoder.encode(state, place.bytes, place.from, place.to, place.offset - place.from, until);
+    bytesRead += encoder.accepted() - place.from;
+    place.offset += encoder.accepted() - place.from;
+    place.from = encoder.accepted();
   }
 }

@@ -3,16 +3,17 @@ package io.cutwatch.checker.index;
 import io.cutwatch.checker.TaskRunner;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Builds {@link Slabs} again from the store, for all histories from some Lamport time on. Each pass
- * takes a <em>span</em> of that time, as the reading of a backlog does.
+ * Builds a {@link PageLog} again from the store, for all histories from some Lamport time on. Each
+ * pass takes a <em>span</em> of that time, as the reading of a backlog does.
  */
 final class Rereading {
   /** It starts so far before the first question, for the sake of searches and landmarks. */
   private static final int SPANS_BEFORE_START = 4;
 
-  /** The index's slabs need about so many passes to hold those spans. */
+  /** The index's pages need about so many passes to hold those spans. */
   private static final int PASSES_TO_MEET = 2 * SPANS_BEFORE_START;
 
   private static final int PASSES_PER_REVIEW = 16;
@@ -22,7 +23,7 @@ final class Rereading {
    */
   private static final int HISTORIES_PER_USE = 8;
 
-  final Slabs slabs;
+  final PageLog log;
 
   private final RunIndex run;
   private final List<RereadTask> tasks = new ArrayList<>();
@@ -52,12 +53,12 @@ final class Rereading {
             Math.max(
                 1, Math.min((double) Backlog.MAX_SPAN, (double) run.passBytes() / bytesPerTime));
     through = Math.max(0, firstQuestion - SPANS_BEFORE_START * span);
-    slabs = new Slabs(run, through);
+    log = new PageLog(run, through);
   }
 
   void resize(long bytes) {
     bufferBytes = bytes / 4;
-    slabs.resize(bytes - bufferBytes);
+    log.resize(bytes - bufferBytes);
   }
 
   long timeAfterPasses(int count) {
@@ -86,15 +87,15 @@ final class Rereading {
    */
   void read(boolean advance, TaskRunner runner) {
     while (places.size() < run.all().size()) {
-      slabs.frontier.add(places.size());
       places.add(new RereadTask.Place(run.numbered(places.size())));
     }
+    log.cover(places.size());
     long until = advance ? through + span : through;
     List<RereadTask.Place> due = new ArrayList<>();
     for (int number = 0; number < places.size(); number++) {
-      long done = Math.max(slabs.startTime, slabs.frontier.known(number));
+      long done = Math.max(log.startTime, log.frontier.known(number));
       if (done < Math.min(until, run.frontier().known(number))) {
-        slabs.frontier.noteStamps(run.numbered(number));
+        log.frontier.noteStamps(run.numbered(number));
         due.add(places.get(number));
       }
     }
@@ -107,19 +108,19 @@ final class Rereading {
       if (run.opened().stream().anyMatch(each -> each.known() >= until)) {
         span = Backlog.nextSpan(span, bytes, run.passBytes());
       } else {
-        // It has passed the index. A span that grew on short passes would never fit those slabs.
-        run.slabs().ring.growToPasses(PASSES_TO_MEET);
+        // It has passed the index. A span that grew on short passes would never fit those pages.
+        run.log().ring.growToPasses(PASSES_TO_MEET);
       }
       review();
     }
   }
 
   private long decode(List<RereadTask.Place> due, long until, TaskRunner runner) {
-    List<SlabWriter> writers = slabs.begin(Intake.tasksFor(run.passBytes(), runner));
-    while (tasks.size() < writers.size()) {
-      tasks.add(new RereadTask(run, writers.get(tasks.size()), tasks.size()));
+    int count = Intake.tasksFor(run.passBytes(), runner);
+    while (tasks.size() < count) {
+      tasks.add(new RereadTask(run, log, tasks.size()));
     }
-    List<RereadTask> chosen = tasks.subList(0, writers.size());
+    List<RereadTask> chosen = tasks.subList(0, count);
     long holders = places.stream().filter(place -> place.timeline.known() > through).count();
     var work =
         new RereadTask.Work(
@@ -127,9 +128,8 @@ final class Rereading {
     chosen.forEach(task -> task.assign(work));
     runner.runAll(chosen);
     // All of its memory was set aside, so it may as well be used.
-    slabs.ring.growFully();
-    slabs.finish(
-        writers, chosen.stream().mapToLong(task -> task.recordsRead).sum(), List.of(), runner);
+    log.ring.growFully();
+    log.endPass(chosen.stream().map(task -> task.transposer).toList(), List.of(), runner);
     long bytes = chosen.stream().mapToLong(task -> task.bytesRead).sum();
     run.countReread(bytes);
     return bytes;
@@ -159,24 +159,31 @@ final class Rereading {
     return littleUsed;
   }
 
-  /** Whether the index's own slabs have all that a walker here needs. */
-  boolean hasMetLatestSlabs() {
+  /** Whether the index's own pages have all that a walker here needs. */
+  boolean hasMetLatestPages() {
     var receives = new Receives(run);
-    long time = Math.max(slabs.startTime + 1, timeAfterPasses(-SPANS_BEFORE_START));
+    long time = Math.max(log.startTime + 1, timeAfterPasses(-SPANS_BEFORE_START));
     return run.opened().stream()
         .mapToInt(Timeline::number)
         .allMatch(
             number ->
-                receives.readFrom(run.slabs(), number, time - 1, time, 1)
-                    && run.slabs().events.stateBy(number, time, 0) != null);
+                receives.readFrom(run.log().rows, number, time - 1, time, 1)
+                    && run.log().rows.events.stateBy(number, time, 0) != null);
+  }
+
+  @Nullable EventRow copyBeyond(int timeline, long position, FlagFilter filter) {
+    return timeline < places.size() ? log.rows.events.copyBeyond(timeline, position, filter) : null;
   }
 
   boolean hasRead(int timeline, long time) {
-    return timeline < places.size() && time <= slabs.frontier.known(timeline);
+    return timeline < places.size() && time <= log.frontier.known(timeline);
   }
 
   /** Whether the time is in its stretch, and it has read all that the index has up to then. */
   boolean hasReadAll(long time) {
-    return time > slabs.startTime && time <= through && indexedRecords == run.recordsRead();
+    return places.size() == run.all().size()
+        && time > log.startTime
+        && time <= through
+        && indexedRecords == run.recordsRead();
   }
 }

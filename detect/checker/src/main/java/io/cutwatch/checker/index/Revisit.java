@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
  * Makes a <em>walk</em> through old history, in rising Lamport time, about as cheap as live input.
  * Blocks alone make it many times dearer, since they have no hearers and no landmarks. So once
  * readers have decoded as many blocks as a fresh start costs, it has a {@link Rereading} build the
- * slabs again just ahead of the walkers. All walkers that are near each other share that. No answer
+ * pages again just ahead of the walkers. All walkers that are near each other share that. No answer
  * depends on it.
  */
 public final class Revisit {
@@ -46,11 +46,11 @@ public final class Revisit {
     this.run = run;
   }
 
-  /** The memory is for its slabs and for the latest. */
+  /** The memory is for its pages and for the latest. */
   void resize(long bytes) {
     memoryBytes = bytes;
     long own = rereading == null ? 0 : bytes * 2 / 3;
-    run.slabs().resize(bytes - own);
+    run.log().resize(bytes - own);
     if (rereading != null) {
       rereading.resize(own);
     }
@@ -95,7 +95,7 @@ public final class Revisit {
     long startBytes = (long) Blocks.BYTES * run.all().size();
     if (run.cache().decodedBytes() - blockBytesBefore > startBytes << endedUnused) {
       rereading = new Rereading(run, lowestOther);
-      if (rereading.hasMetLatestSlabs()) {
+      if (rereading.hasMetLatestPages()) {
         end();
       }
       resize(memoryBytes);
@@ -111,7 +111,7 @@ public final class Revisit {
             && lowestNear < begun.timeAfterPasses(-MOST_PASSES_BEHIND)
             && stepsWaited < PATIENCE_STEPS;
     stepsWaited = waits ? stepsWaited + 1 : 0;
-    if (stepsIdle > IDLE_STEPS || begun.hasMetLatestSlabs() || begun.isLittleUsed()) {
+    if (stepsIdle > IDLE_STEPS || begun.hasMetLatestPages() || begun.isLittleUsed()) {
       endedUnused = begun.isLittleUsed() ? Math.min(MOST_DOUBLINGS, endedUnused + 1) : 0;
       end();
     } else {
@@ -121,7 +121,7 @@ public final class Revisit {
 
   void end() {
     if (rereading != null) {
-      // A search that rests may still refer to its slabs.
+      // A search that rests may still refer to its pages.
       rereading.resize(0);
     }
     rereading = null;
@@ -129,34 +129,33 @@ public final class Revisit {
     resize(memoryBytes);
   }
 
-  /** Its slabs, if they have been given this time of the history. */
-  @Nullable Slabs slabsWith(int timeline, long time) {
-    return rereading != null && rereading.hasRead(timeline, time) ? rereading.slabs : null;
+  /** Its pages, if they have been given this time of the history. */
+  @Nullable PageLog logWith(int timeline, long time) {
+    return rereading != null && rereading.hasRead(timeline, time) ? rereading.log : null;
   }
 
-  /** The best slabs in which to seek hearers up to this time. */
-  Slabs slabsUpTo(long time) {
-    return rereading != null && rereading.hasReadAll(time) ? rereading.slabs : run.slabs();
+  /** The best pages in which to seek hearers up to this time. */
+  PageLog logUpTo(long time) {
+    return rereading != null && rereading.hasReadAll(time) ? rereading.log : run.log();
   }
 
   @Nullable EventRow copyEventsBeyond(int timeline, long position, FlagFilter filter) {
-    EventRow found =
-        rereading == null ? null : rereading.slabs.events.copyBeyond(timeline, position, filter);
+    EventRow found = rereading == null ? null : rereading.copyBeyond(timeline, position, filter);
     if (found != null) {
       noteUse(timeline);
     }
     return found;
   }
 
-  /** A reader has found some records of the history in its slabs. */
+  /** A reader has found some records of the history in its pages. */
   void noteUse(int timeline) {
     if (rereading != null) {
       rereading.noteUse(timeline);
     }
   }
 
-  /** As {@link Landmarks#show}, by those of its slabs. */
+  /** As {@link Landmarks#show}, by those of its pages. */
   public boolean landmarksShow(int from, long time, int target, long least) {
-    return rereading != null && rereading.slabs.landmarks.show(from, time, target, least);
+    return rereading != null && rereading.log.landmarks.show(from, time, target, least);
   }
 }

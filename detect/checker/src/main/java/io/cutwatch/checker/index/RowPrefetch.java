@@ -1,5 +1,8 @@
 package io.cutwatch.checker.index;
 
+import static io.cutwatch.checker.index.RowLists.PLACE;
+import static io.cutwatch.checker.index.RowLists.TIME;
+
 /**
  * Loads the rows with which some coming searches will begin into the processor's cache. In one
  * search each miss waits for the last, but here those of many overlap.
@@ -8,7 +11,6 @@ public final class RowPrefetch {
   private static final int CAPACITY = 128;
 
   private final RunIndex run;
-  private final Directory.Entry entry = new Directory.Entry();
 
   // PackedPoint words.
   private final long[] laterPoints = new long[CAPACITY];
@@ -33,35 +35,32 @@ public final class RowPrefetch {
   }
 
   public void load() {
-    Slabs slabs = run.slabs();
     if (count > 1) {
-      load(slabs.byReceiver, laterPoints, -1);
-      load(slabs.bySender, earlierPoints, 1);
+      load(run.log().rows.receives, laterPoints, -1);
+      load(run.log().hearers, earlierPoints, 1);
     }
     count = 0;
   }
 
   /** Each point's row, and its neighbour in this direction. */
-  private void load(Directory directory, long[] points, int direction) {
-    ChunkRing ring = run.slabs().ring;
+  private void load(RowLists lists, long[] points, int direction) {
     long sum = 0;
     for (int i = 0; i < count; i++) {
-      sum += directory.touchTails(PackedPoint.timeline(points[i]), direction > 0 ? 2 : 1);
+      int timeline = PackedPoint.timeline(points[i]);
+      long end = lists.end(timeline);
+      sum += lists.get(timeline, end - 1, TIME) + lists.get(timeline, end - 4, TIME);
     }
     int rows = 0;
     for (int i = 0; i < count; i++) {
       int timeline = PackedPoint.timeline(points[i]);
-      long end = directory.rows(timeline);
-      long row =
-          Math.min(
-              end - 1, directory.firstAbove(timeline, Directory.TIME, PackedPoint.time(points[i])));
-      for (int left = 2; left > 0 && row >= 0 && row < end; left--, row += direction) {
-        directory.find(timeline, row, entry);
-        if (ring.has(entry.place)) {
-          places[rows++] = entry.place;
-        }
-      }
+      long last = lists.end(timeline) - 1;
+      long row = Math.min(last, lists.firstAbove(timeline, TIME, PackedPoint.time(points[i])));
+      places[rows++] = lists.get(timeline, row, PLACE);
+      places[rows++] = lists.get(timeline, Math.min(last, row + direction), PLACE);
     }
-    touched = sum + ring.touchWhole(places, rows, PackedReceive.LENGTH_MASK);
+    for (int i = 0; i < rows; i++) {
+      sum += lists.ring.has(places[i]) ? ReceiveRow.touch(lists.ring, places[i]) : 0;
+    }
+    touched = sum;
   }
 }

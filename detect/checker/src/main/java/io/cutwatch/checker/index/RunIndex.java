@@ -40,7 +40,7 @@ public final class RunIndex {
 
   private static final int HISTORIES_PER_STRIDE = 640;
 
-  /** With less for its logs, or for pending changes, even one watch would mostly scan. */
+  /** With less for its cursors, or for pending changes, even one watch would mostly scan. */
   private static final long LEAST_ALLOWANCE_BYTES = 512 << 10;
 
   private static final long NOT_STEPPED = Long.MIN_VALUE;
@@ -50,7 +50,7 @@ public final class RunIndex {
 
   private final HistorySource store;
   private final BlockCache cache;
-  private final Slabs slabs;
+  private final PageLog log;
   private final Revisit revisit;
   private final Intake intake;
   private final Scratch scratch;
@@ -58,10 +58,10 @@ public final class RunIndex {
   private final EndedPeers endedPeers = new EndedPeers();
   private final FlagNames flagNames = new FlagNames();
   private final Frontier frontier;
-  private final HeapAllowance forLogs = new HeapAllowance();
+  private final HeapAllowance forCursors = new HeapAllowance();
   private final HeapAllowance forPending = new HeapAllowance();
   private final HeapAllowance forSearches = new HeapAllowance();
-  private final ChangeLogs changes = new ChangeLogs(forLogs, this::numbered);
+  private final ChangeLogs changes = new ChangeLogs(this, forCursors);
   private final List<Timeline> timelines = new ArrayList<>();
   private final List<Timeline> opened = new ArrayList<>();
   private final GlobMatches globMatches = new GlobMatches(opened);
@@ -123,12 +123,12 @@ public final class RunIndex {
     store = source;
     this.scratch = scratch;
     noMarks = new Marks(scratch);
-    slabs = new Slabs(this, 0);
+    log = new PageLog(this, 0);
     revisit = new Revisit(this);
-    revisit.resize(memoryBytes * 3 / 4);
+    revisit.resize(logBytes(memoryBytes));
     cache = new BlockCache(memoryBytes / 8);
     intake = new Intake(this, memoryBytes / 16, overflow);
-    frontier = slabs.frontier;
+    frontier = log.frontier;
     resizeAllowances(memoryBytes);
   }
 
@@ -137,14 +137,18 @@ public final class RunIndex {
   }
 
   public void resize(long memoryBytes) {
-    revisit.resize(memoryBytes * 3 / 4);
+    revisit.resize(logBytes(memoryBytes));
     cache.resize(memoryBytes / 8);
     intake.resize(memoryBytes / 16);
     resizeAllowances(memoryBytes);
   }
 
+  private static long logBytes(long memoryBytes) {
+    return memoryBytes / 32 * 27;
+  }
+
   private void resizeAllowances(long memoryBytes) {
-    forLogs.resize(Math.max(LEAST_ALLOWANCE_BYTES, memoryBytes / 8));
+    forCursors.resize(Math.max(LEAST_ALLOWANCE_BYTES, memoryBytes / 32));
     forPending.resize(Math.max(LEAST_ALLOWANCE_BYTES, memoryBytes / 8));
     forSearches.resize(memoryBytes / 8);
     endedPeers.resize(memoryBytes / 16);
@@ -160,9 +164,9 @@ public final class RunIndex {
     return forSearches;
   }
 
-  /** The heap that its logs and its watches hold of their allowances. */
+  /** The heap that its cursors and its watches hold of their allowances. */
   public long leasedBytes() {
-    return forLogs.used() + forPending.used() + forSearches.used();
+    return forCursors.used() + forPending.used() + forSearches.used();
   }
 
   /** The heap that it holds for the flags and peers that histories have declared. */
@@ -255,7 +259,7 @@ public final class RunIndex {
     return intake.records();
   }
 
-  /** How many bytes it has had to decode a second time, since they had left the slabs. */
+  /** How many bytes it has had to decode a second time, since they had left the log. */
   public long bytesReadAgain() {
     return cache.decodedBytes() + rereadBytes;
   }
@@ -317,7 +321,7 @@ public final class RunIndex {
   void addNamedTimelines() {
     for (int number = timelines.size(), count = numbers.settle(); number < count; number++) {
       tables.add(number);
-      frontier.add(number);
+      log.cover(number + 1);
       if (number == byNumber.length) {
         byNumber = Arrays.copyOf(byNumber, 2 * number + 2);
       }
@@ -530,7 +534,7 @@ public final class RunIndex {
   }
 
   public Landmarks landmarks() {
-    return slabs.landmarks;
+    return log.landmarks;
   }
 
   public Frontier frontier() {
@@ -563,9 +567,9 @@ public final class RunIndex {
     return intake.passBytes();
   }
 
-  /** Those of the latest records. */
-  Slabs slabs() {
-    return slabs;
+  /** That of the latest records. */
+  PageLog log() {
+    return log;
   }
 
   /** By a {@link ReadProgress}'s offsets. The base's prelude lies just before the base's cut. */

@@ -10,8 +10,8 @@ import static io.cutwatch.history.HistoryFormat.NO_WALL;
 import static io.cutwatch.history.HistoryFormat.OPEN;
 import static io.cutwatch.history.HistoryFormat.OPEN_SCRIPTED;
 import static io.cutwatch.history.HistoryFormat.OPEN_UNBORN;
-import static io.cutwatch.history.HistoryFormat.RAISE;
 import static io.cutwatch.history.HistoryFormat.RAISED_TWICE;
+import static io.cutwatch.history.HistoryFormat.RAISE_KEY;
 import static io.cutwatch.history.HistoryFormat.RESTART;
 import static io.cutwatch.history.HistoryFormat.RESUME;
 import static io.cutwatch.history.HistoryFormat.SIGNAL;
@@ -64,6 +64,8 @@ public final class Timeline extends IndexedRecords {
   /** The same by the run's numbers for flags: how often each was raised, then how often lowered. */
   private final SparseCounts omittedByFlag = new SparseCounts();
 
+  private int filedFlags;
+
   Timeline(RunIndex run, long history, int number) {
     super(run, history, number);
     breaks = new Breaks(run.noMarks());
@@ -71,24 +73,27 @@ public final class Timeline extends IndexedRecords {
     omitted = run.base().omittedChanges(history);
   }
 
-  /** Takes any record but a receive, a PEER or the change of a flag. It ends at this offset. */
-  void take(int type, HistoryDecoder record, long endOffset, EventRowDraft events) {
+  /** Takes the present record of a page's rare ones. */
+  void take(RareRecords rare) {
+    HistoryDecoder record = rare.record;
+    int type = rare.type();
     switch (type) {
-      case OPEN -> open(record, endOffset);
+      case OPEN -> open(record, rare.endOffset());
       case FLAG -> {
         // In a trace, a flag of another shape is simply false.
-        declared.addFlag(run.flagNames().declare(record.text(), scripted ? 0 : record.argument()));
-        fileOmitted(declared.flagCount() - 1);
+        run.flagNames().declare(record.text(), scripted ? 0 : record.argument());
+        fileOmitted(filedFlags++);
       }
-      case NOTE -> expectNotedEvent();
-      case DAMAGE -> {
-        addEvent(type, record, events);
-        breaks.doubted(record.time(), record.wall());
+      case RareRecords.FIRST_RAISE ->
+          run.raisedFirst(new RunIndex.FirstRaise(this, rare.firstRaisedFlag(), record.time()));
+      case RAISE_KEY -> keySpelling.takeKey(record);
+      case NOTE -> {
+        // It is read from its block, if anyone asks.
       }
+      case DAMAGE -> breaks.doubted(record.time(), record.wall());
       case TAINT -> breaks.taint(record.time());
-      case GAP, RESUME, RESTART -> split(type, record, events);
+      case GAP, RESUME, RESTART -> split(type, record, rare.wallBefore());
       case SKIP -> {
-        addSkip(record, events);
         // Dropped receives of direct stamps may lead to the damage of others.
         breaks.skippedTo(record.time(), isDirect() ? 0 : record.argument());
       }
@@ -104,7 +109,7 @@ public final class Timeline extends IndexedRecords {
       }
       case SIGNAL -> signals.add(record.time(), record.wall(), record.argument());
       case UNSTAMPED -> unstamped += record.argument();
-      case RAISED_TWICE -> raisedTwice.add(declared.flag(RAISE, record.argument()), record.count());
+      case RAISED_TWICE -> raisedTwice.add(declared.flag((int) record.argument()), record.count());
       default -> throw new IllegalArgumentException("no record has type " + type);
     }
   }
@@ -118,15 +123,15 @@ public final class Timeline extends IndexedRecords {
       breaks.markForked();
     }
     startRecords(record, endOffset);
+    run.frontier().noteStamps(this);
     run.opened(this);
     run.attendance().opened(this, record.wall());
   }
 
-  private void split(int type, HistoryDecoder record, EventRowDraft events) {
-    addEvent(type, record, events);
+  private void split(int type, HistoryDecoder record, long wallBefore) {
     if (type == RESTART) {
       endedAtNanos = ended ? endedAtNanos : run.ageNanos();
-      noteDeath(record);
+      noteDeath(record, wallBefore);
       breaks.restarted(record.time());
       run.attendance().restarted(this, record.wall());
     }
@@ -150,9 +155,9 @@ public final class Timeline extends IndexedRecords {
   }
 
   /** A live process that nobody sealed was found dead by its successor. A trace hides nothing. */
-  private void noteDeath(HistoryDecoder restart) {
+  private void noteDeath(HistoryDecoder restart, long wallBefore) {
     long foundWall = ended ? Math.min(deadBy, restart.wall()) : restart.wall();
-    if (!scripted && foundWall > latestWall()) {
+    if (!scripted && foundWall > wallBefore) {
       breaks.died(restart.time(), foundWall);
     }
   }
@@ -412,7 +417,8 @@ public final class Timeline extends IndexedRecords {
     deadBy = in.nextLong();
     omitted = in.nextLongs();
     omittedByFlag.clear();
-    IntStream.range(0, declared.flagCount()).forEach(this::fileOmitted);
+    filedFlags = declared.flagCount();
+    IntStream.range(0, filedFlags).forEach(this::fileOmitted);
     raisedTwice.load(in);
     breaks.load(in);
     signals.load(in);

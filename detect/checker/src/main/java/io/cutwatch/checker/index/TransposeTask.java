@@ -1,179 +1,171 @@
 package io.cutwatch.checker.index;
 
-import static io.cutwatch.checker.index.PackedReceive.AGE_BITS;
-import static io.cutwatch.checker.index.PackedReceive.MAX_ROW;
-import static io.cutwatch.checker.index.ReceivesBySender.SENDERS_PER_BIN;
+import static io.cutwatch.checker.index.Transposer.AGE_BITS;
+import static io.cutwatch.checker.index.Transposer.AGE_SHIFT;
+import static io.cutwatch.checker.index.Transposer.age;
+import static io.cutwatch.checker.index.Transposer.lag;
+import static io.cutwatch.checker.index.Transposer.receiver;
 
 import java.util.List;
-import org.agrona.collections.IntArrayList;
 
 /**
- * Writes some senders' rows of a slab: who heard from them in the pass. It takes a bin at a time,
- * with a counting sort. No two tasks have the same sender.
+ * Writes who heard from some senders in a pass, as pages of {@link ReceiveRow}s that the node keeps
+ * to itself. No two tasks have the same sender.
  */
 final class TransposeTask implements Runnable {
+  private static final int MAX_ROW = 48;
+
   /** A sender with several rows has its receives sorted into about so many buckets for each. */
   private static final int BUCKETS_PER_ROW = 16;
 
-  private final Slabs slabs;
   private final Frontier frontier;
-  private final ChunkRing.Writer out;
+  private final RowLists lists;
   private final int number;
-  private List<SlabWriter> writers = List.of();
-  private int tasks;
+  private final Draft draft = new Draft();
+  private List<Transposer> parts = List.of();
   private int timelines;
-
-  /** For each sender of the bin: first how many receives it has, then where they end. */
-  private final int[] ends = new int[SENDERS_PER_BIN];
-
-  private final Directory.Entry previous = new Directory.Entry();
-
-  private final IntArrayList newlyBehind = new IntArrayList();
-  private long[] sorted = {};
+  private long[] gathered = {};
   private long[] byAge = {};
 
-  @SuppressWarnings("UnusedVariable") // Written so that the compiler keeps the loads.
-  private long touched;
-
-  TransposeTask(Slabs slabs, ChunkRing.Writer out, int number) {
-    this.slabs = slabs;
-    this.out = out;
+  TransposeTask(Frontier frontier, RowLists lists, int number) {
+    this.frontier = frontier;
+    this.lists = lists;
     this.number = number;
-    frontier = slabs.frontier;
+    draft.extend(Page.HEADER_WORDS);
   }
 
-  /** So many of the writers were used, and there are as many tasks. */
-  void assign(List<SlabWriter> all, int used, int timelineCount) {
-    writers = all;
-    tasks = used;
+  /** There are as many tasks as these. */
+  void assign(List<Transposer> sorted, int timelineCount) {
+    parts = sorted;
     timelines = timelineCount;
   }
 
   @Override
   public void run() {
-    for (int bin = number; bin * SENDERS_PER_BIN < timelines; bin += tasks) {
-      long senders = 0;
-      for (int i = 0; i < tasks; i++) {
-        ReceivesBySender receives = writers.get(i).bySender;
-        if (receives.size(bin) > 0) {
-          frontier.heard(receives.words(bin), receives.size(bin), newlyBehind);
-          senders |= count(receives.words(bin), receives.size(bin));
+    var hearing = new Transposer[parts.size()];
+    for (int band = number; band * Band.TIMELINES < timelines; band += parts.size()) {
+      int count = 0;
+      for (Transposer part : parts) {
+        hearing[count] = part;
+        count += part.hasHeard(band) ? 1 : 0;
+      }
+      for (int slot = 0; count > 0 && slot < Band.TIMELINES; slot++) {
+        int sender = band * Band.TIMELINES + slot;
+        Transposer only = hearing[0];
+        if (count > 1) {
+          gather(sender, hearing, count);
+        } else if (only.start(sender) < only.end(sender)) {
+          write(sender, only.latest(sender), only.hearers, only.start(sender), only.end(sender));
         }
       }
-      if (senders != 0) {
-        sort(bin, senders);
-        addRows(bin, senders);
+      for (int i = 0; i < count; i++) {
+        hearing[i].forget(band);
       }
     }
-    frontier.addBehind(newlyBehind);
-    newlyBehind.clear();
+    seal();
   }
 
-  /** Returns a bit for each sender that it met. */
-  private long count(long[] pairs, int words) {
-    long senders = 0;
-    for (int i = 1; i < words; i += 2) {
-      int sender = PackedPoint.timeline(pairs[i]) % SENDERS_PER_BIN;
-      ends[sender]++;
-      senders |= 1L << sender;
-    }
-    return senders;
-  }
-
-  private void sort(int bin, long senders) {
+  /** Each part has counted ages from the latest time that it saw. */
+  private void gather(int sender, Transposer[] hearing, int count) {
+    long latest = 0;
     int total = 0;
-    for (long left = senders; left != 0; left &= left - 1) {
-      int count = ends[Long.numberOfTrailingZeros(left)];
-      ends[Long.numberOfTrailingZeros(left)] = total;
-      total += count;
-      touched += slabs.bySender.touch(bin * SENDERS_PER_BIN + Long.numberOfTrailingZeros(left));
+    for (int i = 0; i < count; i++) {
+      latest = Math.max(latest, hearing[i].latest(sender));
+      total += hearing[i].end(sender) - hearing[i].start(sender);
     }
-    sorted = total > sorted.length ? new long[total + total / 2] : sorted;
-    for (int i = 0; i < tasks; i++) {
-      ReceivesBySender receives = writers.get(i).bySender;
-      if (receives.size(bin) > 0) {
-        scatter(receives.words(bin), receives.size(bin));
-        receives.clear(bin);
+    gathered = total > gathered.length ? new long[2 * total] : gathered;
+    int size = 0;
+    for (int i = 0; i < count; i++) {
+      long older = latest - hearing[i].latest(sender);
+      for (int at = hearing[i].start(sender), end = hearing[i].end(sender); at < end; at++) {
+        long hearer = hearing[i].hearers[at];
+        long age = age(hearer) + older;
+        if (age >>> AGE_BITS == 0) {
+          gathered[size++] = hearer + (older << AGE_SHIFT);
+        } else {
+          frontier.omit(sender, latest - age, receiver(hearer), latest - age + lag(hearer));
+        }
       }
     }
-  }
-
-  private void scatter(long[] pairs, int words) {
-    for (int i = 0; i < words; i += 2) {
-      int sender = PackedPoint.timeline(pairs[i + 1]);
-      long sentAt = PackedPoint.time(pairs[i + 1]);
-      long lag = PackedPoint.time(pairs[i]) - sentAt;
-      long age = frontier.lastHeard(sender) - sentAt;
-      long word = PackedReceive.of(PackedPoint.timeline(pairs[i]), lag, sentAt, AGE_BITS);
-      if (!PackedReceive.fits(lag, age, AGE_BITS)) {
-        frontier.omit(sender, sentAt);
-        // This says only that a point of the sender follows itself.
-        word = PackedReceive.of(sender, 0, frontier.lastHeard(sender), AGE_BITS);
-      }
-      sorted[ends[sender % SENDERS_PER_BIN]++] = word;
+    if (size > 0) {
+      write(sender, latest, gathered, 0, size);
     }
   }
 
-  private void addRows(int bin, long senders) {
-    int from = 0;
-    for (long left = senders; left != 0; left &= left - 1) {
-      int sender = bin * SENDERS_PER_BIN + Long.numberOfTrailingZeros(left);
-      int to = ends[Long.numberOfTrailingZeros(left)];
-      ends[Long.numberOfTrailingZeros(left)] = 0;
-      if (to - from <= MAX_ROW) {
-        addRow(sender, frontier.lastHeard(sender), sorted, from, to);
-      } else {
-        addRowsByAge(sender, from, to);
-      }
-      from = to;
+  /** Takes the sender's hearers, and the latest of its times that they heard. */
+  private void write(int sender, long latest, long[] hearers, int from, int to) {
+    for (int i = latest > frontier.known(sender) ? from : to; i < to; i++) {
+      long sentAt = latest - age(hearers[i]);
+      frontier.noteIfUnread(sender, sentAt, sentAt + lag(hearers[i]));
     }
-  }
-
-  private void addRow(int sender, long latest, long[] words, int from, int to) {
-    long place = out.put(words, from, to - from, PackedReceive.shape(to - from, AGE_BITS));
-    slabs.bySender.add(sender, latest, place, out);
-  }
-
-  /**
-   * In no order, a search from a hub or in a long pass would mostly read what was sent too early.
-   */
-  private void addRowsByAge(int sender, int from, int to) {
-    long latest = frontier.lastHeard(sender);
-    long rows = slabs.bySender.rows(sender);
-    previous.time = 0;
-    if (rows > 0) {
-      slabs.bySender.find(sender, rows - 1, previous);
+    if (to - from <= MAX_ROW) {
+      writeRow(sender, latest, hearers, from, to);
+      return;
     }
-    long leastAge = latest - previous.time;
-    sortByAge(from, to, latest, leastAge);
+    // In no order, a search from a hub or in a long pass would mostly read what was sent too early.
+    sortByAge(hearers, from, to, Math.max(0, latest - frontier.lastHeard(sender)));
     for (int first = 0; first < to - from; first += MAX_ROW) {
-      int end = Math.min(to - from, first + MAX_ROW);
-      for (int i = first; i < end; i++) {
-        leastAge = Math.min(leastAge, PackedReceive.age(byAge[i], latest, AGE_BITS));
-      }
-      addRow(sender, latest - leastAge, byAge, first, end);
+      writeRow(sender, latest, byAge, first, Math.min(to - from, first + MAX_ROW));
     }
   }
 
   /** Roughly, and the oldest first. Ages above the greatest count as that. */
-  private void sortByAge(int from, int to, long latest, long greatestAge) {
+  private void sortByAge(long[] hearers, int from, int to, long greatestAge) {
     int greatest = (int) Math.min(greatestAge, 1 << AGE_BITS);
-    int buckets = BUCKETS_PER_ROW * (to - from) / MAX_ROW;
-    int shift = Integer.SIZE - Integer.numberOfLeadingZeros(greatest / buckets);
+    int buckets = BUCKETS_PER_ROW * ((to - from) / MAX_ROW);
+    int shift = ReceiveRow.bits(greatest / buckets);
     int[] starts = new int[buckets + 1];
     for (int i = from; i < to; i++) {
-      starts[bucketOf(sorted[i], latest, greatest, shift) + 1]++;
+      starts[(Math.max(0, greatest - (int) age(hearers[i])) >> shift) + 1]++;
     }
     for (int bucket = 1; bucket < buckets; bucket++) {
       starts[bucket] += starts[bucket - 1];
     }
-    byAge = to - from > byAge.length ? new long[sorted.length] : byAge;
+    byAge = to - from > byAge.length ? new long[2 * (to - from)] : byAge;
     for (int i = from; i < to; i++) {
-      byAge[starts[bucketOf(sorted[i], latest, greatest, shift)]++] = sorted[i];
+      byAge[starts[Math.max(0, greatest - (int) age(hearers[i])) >> shift]++] = hearers[i];
     }
   }
 
-  private static int bucketOf(long word, long latest, int greatestAge, int shift) {
-    return Math.max(0, greatestAge - (int) PackedReceive.age(word, latest, AGE_BITS)) >> shift;
+  private void writeRow(int sender, long latest, long[] words, int from, int to) {
+    long all = 0;
+    long last = Long.MAX_VALUE;
+    for (int i = from; i < to; i++) {
+      all |= words[i];
+      long lead = words[i] - last;
+      last += lead & (lead >> (Long.SIZE - 1));
+    }
+    long sentAt = latest - age(last);
+    frontier.heard(sender, sentAt, receiver(last), sentAt + lag(last));
+    // The times of a sender's rows must not fall.
+    long time = frontier.lastHeard(sender);
+    int otherBits = ReceiveRow.bits(receiver(all));
+    int ageBits = ReceiveRow.bits(age(all) + time - latest);
+    int width = otherBits + ageBits + ReceiveRow.bits(lag(all));
+    if (width > Long.SIZE) {
+      frontier.omit(sender, sentAt, receiver(last), sentAt + lag(last));
+      return;
+    }
+    int at = ReceiveRow.begin(draft, sender, time, to - from, otherBits, ageBits, width);
+    long[] out = draft.words;
+    long open = out[at / Long.SIZE];
+    for (int i = from; i < to; i++, at += width) {
+      long age = age(words[i]) + time - latest;
+      long entry = ReceiveRow.entry(receiver(words[i]), age, lag(words[i]), otherBits, ageBits);
+      open = ReceiveRow.put(out, at, open, entry, width);
+    }
+    if (draft.size > Page.FULL_WORDS) {
+      seal();
+    }
+  }
+
+  private void seal() {
+    if (draft.size > Page.HEADER_WORDS) {
+      for (int section = Page.RECEIVES; section <= Page.RARE; section++) {
+        Page.endSection(draft, section);
+      }
+      Rows.addReceives(Page.of(draft, 0).copyTo(lists.ring), lists, 0);
+      draft.size = Page.HEADER_WORDS;
+    }
   }
 }

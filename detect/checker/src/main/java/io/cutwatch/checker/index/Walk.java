@@ -1,6 +1,6 @@
 package io.cutwatch.checker.index;
 
-/** Keeps one reader of old history just behind the slabs that a {@link Revisit} builds again. */
+/** Keeps one reader of old history just behind the pages that a {@link Revisit} builds again. */
 public final class Walk {
   private static final long NOT_BEGUN = -1;
 
@@ -8,7 +8,7 @@ public final class Walk {
   private final Effort effort;
   private long began = NOT_BEGUN;
 
-  /** Up to this time, the index has slabs for this turn's questions. */
+  /** Up to this time, the index has pages for this turn's questions. */
   private long cheapThrough;
 
   public Walk(RunIndex run, Effort effort) {

@@ -1,11 +1,11 @@
 /**
- * Decodes a run's histories, and keeps what searches and matchers ask of them.
+ * Encodes a run's histories as pages, and keeps what searches and matchers ask of them.
  *
  * <p>{@code RunIndex} has a {@code Timeline} for each history. In a step, {@code Intake} chooses
- * the bytes, each {@code DecodeTask} writes some of them into the next of the {@code Slabs}, and
- * each {@code TransposeTask} then adds who heard from some senders. Searches read those by {@code
- * Receives} and {@code Hearers}. Matchers follow flag changes through a {@code ChangeLog} or an
- * {@code EventCursor}. Records that have left the slabs are decoded again, a {@code Block} at a
- * time.
+ * the bytes, and each {@code DecodeTask} has a {@code PageEncoder} turn some of them into {@code
+ * Page}s. The {@code PageLog} keeps those, and transposes them to say who heard from each sender.
+ * Searches read it by {@code Receives} and {@code Hearers}. Matchers follow flags' changes through
+ * a {@code ChangeCursor}, or one history through an {@code EventCursor}. Records that have left the
+ * log are encoded again, a {@code Block} at a time or, for a long walk, by a {@code Revisit}.
  */
 package io.cutwatch.checker.index;

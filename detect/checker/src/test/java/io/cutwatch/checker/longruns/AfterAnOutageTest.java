@@ -29,7 +29,7 @@ class AfterAnOutageTest {
   }
 
   @Test
-  void slabsAreNoLongerRebuiltOnceTheirWatchHasReachedTheIndex() {
+  void pagesAreNoLongerRebuiltOnceTheirWatchHasReachedTheIndex() {
     playWithoutPages(300, Integer.MAX_VALUE);
     for (int step = 0; step < 6; step++) {
       checking.step();

@@ -82,7 +82,7 @@ class EffortTest {
   void nothingIsReadAgainWhileALiveRunKeepsUp(int hubs) {
     start(new Shape(100, 200, 4, hubs, 10), 2 << 20);
     checking.watch(TWO_HOLDERS);
-    // The index keeps more slabs once searches have missed some.
+    // The index keeps more pages once searches have missed some.
     keepUp(50);
     long atFirst = checking.checker.bytesReadAgain();
     keepUp(100);

@@ -91,7 +91,7 @@ final class Indexing {
     run.review(0);
   }
 
-  /** Has old slabs built again, as a matcher that is behind would. */
+  /** Has old pages built again, as a matcher that is behind would. */
   private void walk() {
     if (walks) {
       Actor.Event event = anyEvent(anyone());

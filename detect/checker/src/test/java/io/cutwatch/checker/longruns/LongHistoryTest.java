@@ -16,7 +16,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Detections in histories that outgrow the index's slabs are those that vector clocks give. */
+/** Detections in histories that outgrow the index's pages are those that vector clocks give. */
 class LongHistoryTest {
   static LongStream seeds() {
     return Seeds.first(8);

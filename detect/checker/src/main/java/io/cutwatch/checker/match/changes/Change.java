@@ -1,15 +1,13 @@
 package io.cutwatch.checker.match.changes;
 
 import io.cutwatch.checker.base.Base;
-import io.cutwatch.checker.index.ChangeLog;
-import io.cutwatch.checker.index.EventCursor;
+import io.cutwatch.checker.index.EventRow;
 import io.cutwatch.checker.index.FlagNames;
 import io.cutwatch.checker.index.Key;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
-import io.cutwatch.history.HistoryFormat;
 
 /**
  * An event that changes a flag, or all of a process's flags.
@@ -30,10 +28,10 @@ public record Change(
     boolean hasValue,
     long value) {
 
-  static Change at(Timeline process, EventCursor event) {
+  static Change of(RunIndex run, int timeline, EventRow event) {
     return new Change(
-        process,
-        process.number(),
+        run.numbered(timeline),
+        timeline,
         event.position(),
         event.time(),
         event.wall(),
@@ -42,20 +40,6 @@ public record Change(
         event.raises(),
         event.hasValue(),
         event.value());
-  }
-
-  static Change logged(Timeline process, ChangeLog.Reader log) {
-    return new Change(
-        process,
-        log.timeline(),
-        log.position(),
-        log.time(),
-        log.wall(),
-        log.flag(),
-        log.key(),
-        log.type() == HistoryFormat.RAISE,
-        log.hasValue(),
-        log.value());
   }
 
   /** The same event, as a change of a flag that is derived from its gauge. */

@@ -162,7 +162,7 @@ final class HistoryScans {
     return cursor.hasNext() && cursor.time() <= horizon;
   }
 
-  /** A walk may rest on an event of no interest, or it would run ahead of the slabs. */
+  /** A walk may rest on an event of no interest, or it would run ahead of the pages. */
   private static boolean rests(EventCursor cursor) {
     return cursor.isAtEndOfCopy() && cursor.isFarBehind();
   }
@@ -213,7 +213,7 @@ final class HistoryScans {
     }
     ready.removeTop();
     Change change =
-        isOfInterest(timeline, cursor) ? Change.at(shard.run().numbered(timeline), cursor) : null;
+        isOfInterest(timeline, cursor) ? Change.of(shard.run(), timeline, cursor.entry()) : null;
     cursor.skip();
     queue(timeline);
     return change;

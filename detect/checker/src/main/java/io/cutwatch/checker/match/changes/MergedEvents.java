@@ -1,7 +1,8 @@
 package io.cutwatch.checker.match.changes;
 
 import io.cutwatch.checker.base.Base;
-import io.cutwatch.checker.index.ChangeLog;
+import io.cutwatch.checker.index.ChangeCursor;
+import io.cutwatch.checker.index.EventRow;
 import io.cutwatch.checker.index.Interest;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
@@ -29,7 +30,7 @@ public final class MergedEvents {
   private final EventOrder order;
   private final PendingChanges pending;
   private final HistoryScans scans;
-  private final List<ChangeLog.Reader> logs = new ArrayList<>();
+  private final ChangeCursor log;
   private long followedVersion = -1;
   private long readinessVersion = -1;
 
@@ -40,18 +41,18 @@ public final class MergedEvents {
     this.order = order;
     pending = new PendingChanges(order, run.forPending().newLease());
     scans = new HistoryScans(shard, interests, share, order);
-    subscribe(splits, shard.wake());
-    interests.forEach(interest -> subscribe(interest, shard.wake()));
+    log = run.changes().newCursor(shard.wake());
+    follow(splits);
+    interests.forEach(this::follow);
   }
 
-  private void subscribe(Interest interest, Runnable wake) {
-    logs.addAll(run.changes().follow(interest, share.bucketsOf(interest.flag()), wake));
+  private void follow(Interest interest) {
+    run.changes().follow(log, interest, share.bucketsOf(interest.flag()));
   }
 
   void close() {
     pending.clear();
-    logs.forEach(run.changes()::unfollow);
-    logs.clear();
+    log.close();
   }
 
   /** Notices what has been read since the last call. */
@@ -76,39 +77,34 @@ public final class MergedEvents {
       run.all().forEach(process -> scans.expectThrough(process.known()));
     }
     followedVersion = run.changes().version();
-    long coming = 0;
-    long comingBytes = 0;
-    for (ChangeLog.Reader log : logs) {
-      scans.expectThrough(log.latestTime());
-      missed |= log.hasMissed();
-      coming += log.unread();
-      comingBytes += log.unreadBytes();
-    }
+    scans.expectThrough(log.latestTime());
+    missed |= log.hasMissed();
+    long coming = log.unread();
     if (missed
         || (pending.hasEarly() && order.isHeldSince(readinessVersion))
         || pending.size() + coming > (long) MAX_PENDING * run.stride()
-        || !pending.reserve(coming, comingBytes)) {
+        || !pending.reserve(coming, log.textBytes())) {
       scanInstead(missed);
     } else if (coming > 0 || pending.hasEarly()) {
-      List<Change> added = new ArrayList<>((int) coming);
-      for (ChangeLog.Reader log : logs) {
-        readLog(log, added);
-      }
-      pending.arrange(added);
+      pending.arrange(readLog());
     }
+    log.passAll();
     scans.addNewProcesses();
     return true;
   }
 
-  private void readLog(ChangeLog.Reader log, List<Change> added) {
-    while (log.next()) {
-      if (log.type() != HistoryFormat.DAMAGE
-          && log.type() != HistoryFormat.RESUME
-          && share.needs(log.flag(), log.route())
-          && scans.acceptLogged(log.timeline(), log.position())) {
-        added.add(Change.logged(run.numbered(log.timeline()), log));
+  private List<Change> readLog() {
+    List<Change> added = new ArrayList<>((int) log.unread());
+    for (log.rewind(); log.next(); ) {
+      EventRow event = log.event();
+      if (event.type() != HistoryFormat.DAMAGE
+          && event.type() != HistoryFormat.RESUME
+          && share.needs(event.flag(), event.route())
+          && scans.acceptLogged(log.timeline(), event.position())) {
+        added.add(Change.of(run, log.timeline(), event));
       }
     }
+    return added;
   }
 
   /** Leaves the pending changes, and those in the logs, to scans of their histories. */
@@ -118,11 +114,8 @@ public final class MergedEvents {
       Change change = pending.take();
       firsts.put(change.timeline(), Math.min(firsts.get(change.timeline()), change.position()));
     }
-    for (ChangeLog.Reader log : logs) {
-      while (!missed && log.next()) {
-        firsts.put(log.timeline(), Math.min(firsts.get(log.timeline()), log.position()));
-      }
-      log.skipAll();
+    for (log.rewind(); !missed && log.next(); ) {
+      firsts.put(log.timeline(), Math.min(firsts.get(log.timeline()), log.event().position()));
     }
     firsts.forEachLong((timeline, position) -> scans.scanFrom((int) timeline, position));
     if (missed) {
@@ -156,13 +149,14 @@ public final class MergedEvents {
   boolean hasPassed(Base base) {
     return scans.hasPassed(base, followedVersion >= 0)
         && pending.hasPassed(base)
-        && (followedVersion < 0 || logs.stream().allMatch(log -> hasPassed(log.copy(), base)));
+        && (followedVersion < 0 || hasLogPassed(base));
   }
 
-  private boolean hasPassed(ChangeLog.Reader log, Base base) {
+  private boolean hasLogPassed(Base base) {
     boolean passed = !log.hasMissed();
-    while (passed && log.next()) {
-      passed = log.position() > base.cutoff(run.numbered(log.timeline()).history()).position();
+    for (log.rewind(); passed && log.next(); ) {
+      passed =
+          log.event().position() > base.cutoff(run.numbered(log.timeline()).history()).position();
     }
     return passed;
   }

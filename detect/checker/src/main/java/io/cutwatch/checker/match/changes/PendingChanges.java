@@ -2,6 +2,7 @@ package io.cutwatch.checker.match.changes;
 
 import io.cutwatch.checker.base.Base;
 import io.cutwatch.checker.index.HeapAllowance;
+import io.cutwatch.checker.index.RadixSort;
 import java.util.Arrays;
 import java.util.List;
 import org.agrona.collections.Int2IntHashMap;
@@ -16,7 +17,7 @@ final class PendingChanges {
   private static final int NONE = -1;
 
   /** A change with its key, but for the key's text, and its places in the arrays here. */
-  private static final int CHANGE_BYTES = 128;
+  private static final int CHANGE_BYTES = 160;
 
   private final EventOrder order;
   private final HeapAllowance.Lease heap;
@@ -37,9 +38,9 @@ final class PendingChanges {
     this.heap = heap;
   }
 
-  /** Whether there is heap for so many more changes, which take so many bytes in their logs. */
-  boolean reserve(long count, long loggedBytes) {
-    return heap.hold(CHANGE_BYTES * (changes.length + count) + keyBytes + loggedBytes);
+  /** Whether there is heap for so many more changes, whose keys have so many bytes of text. */
+  boolean reserve(long count, long textBytes) {
+    return heap.hold(CHANGE_BYTES * (changes.length + count) + keyBytes + textBytes);
   }
 
   /**

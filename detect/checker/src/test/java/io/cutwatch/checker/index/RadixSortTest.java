@@ -1,4 +1,4 @@
-package io.cutwatch.checker.match.changes;
+package io.cutwatch.checker.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,9 +1,9 @@
-package io.cutwatch.checker.match.changes;
+package io.cutwatch.checker.index;
 
 import java.util.Arrays;
 
 /** A stable sort of indexes by their keys. It has no comparison for a processor to mispredict. */
-final class RadixSort {
+public final class RadixSort {
   private static final int MAX_DIGIT_BITS = 11;
 
   private int[] order = {};
@@ -12,7 +12,7 @@ final class RadixSort {
   private int size;
 
   /** Starts with so many indexes, in their own order. */
-  void reset(int count) {
+  public void reset(int count) {
     if (count > order.length) {
       order = new int[count + count / 2];
       spare = new int[order.length];
@@ -24,7 +24,7 @@ final class RadixSort {
   }
 
   /** Indexes with equal keys stay in their present order. */
-  void sortBy(long[] keys) {
+  public void sortBy(long[] keys) {
     long least = Long.MAX_VALUE;
     long most = Long.MIN_VALUE;
     for (int i = 0; i < size; i++) {
@@ -63,7 +63,7 @@ final class RadixSort {
   }
 
   /** The index that has this place in the order. */
-  int indexAt(int place) {
+  public int indexAt(int place) {
     return order[place];
   }
 }

@@ -1,0 +1,235 @@
+package io.cutwatch.checker.index;
+
+import static io.cutwatch.history.HistoryFormat.FLAG;
+import static io.cutwatch.history.HistoryFormat.LOWER_KEY;
+import static io.cutwatch.history.HistoryFormat.NOTE;
+import static io.cutwatch.history.HistoryFormat.OPEN;
+import static io.cutwatch.history.HistoryFormat.PEER;
+import static io.cutwatch.history.HistoryFormat.RAISE;
+import static io.cutwatch.history.HistoryFormat.RAISED_TWICE;
+import static io.cutwatch.history.HistoryFormat.RAISE_KEY;
+import static io.cutwatch.history.HistoryFormat.SKIP;
+
+import io.cutwatch.history.CorruptHistoryException;
+import io.cutwatch.history.HistoryDecoder;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns stored bytes into {@link Page}s. Those depend only on the bytes, on each history's {@link
+ * RecordState}, which it moves on, and on the run's numbers. It knows of no index and no watch.
+ */
+final class PageEncoder {
+  /** What gives the peers and flags that histories declare their numbers in the run. */
+  record Numbering(HistoryNumbers histories, FlagNames flags) {}
+
+  private final @Nullable Numbering numbering;
+  private final Consumer<Page> sink;
+
+  /** At the end of the last record that was taken, unless one was refused. */
+  final HistoryDecoder record = new HistoryDecoder();
+
+  private final Draft draft = new Draft();
+  private final ReceiveSection receives = new ReceiveSection(draft);
+  private final EventSection events = new EventSection();
+  private final EventSection.Tally tally = this::count;
+  private final RadixSort sort = new RadixSort();
+  private final Draft rare = new Draft();
+  private int receiveCount;
+
+  /** That of the records that wait to be written. */
+  private @Nullable Band band;
+
+  private long @Nullable [] shelvedPeers;
+  private int accepted;
+
+  /**
+   * @param numbering null if the bytes have been encoded before, so that all is declared
+   * @param sink gets each page, which is good only during that call
+   */
+  PageEncoder(@Nullable Numbering numbering, Consumer<Page> sink) {
+    this.numbering = numbering;
+    this.sink = sink;
+    draft.extend(Page.HEADER_WORDS);
+  }
+
+  /** For one that encodes a single history again, whose peers are not in its band. */
+  void usePeers(long[] peers) {
+    shelvedPeers = peers;
+  }
+
+  /**
+   * Takes a history's next records, until the bytes run out or it has reached the time. If it has a
+   * numbering, it also stops where a block is due, and only then returns true.
+   *
+   * @param offsetOfIndex0 where the array would start in the history
+   * @throws CorruptHistoryException once it has taken all before a record that no history has
+   */
+  boolean encode(
+      RecordState history, byte[] bytes, int from, int to, long offsetOfIndex0, long untilTime) {
+    Declarations declared = history.declared;
+    if (band != declared.band()) {
+      writeWaiting();
+      band = declared.band();
+    }
+    history.resume(record);
+    record.feed(bytes, from, to);
+    accepted = from;
+    try {
+      do {
+        if (!receives.hasRoom() || events.draft.size + rare.size > Page.FULL_WORDS) {
+          writeWaiting(history);
+        }
+        receives.readSome(record, firstPeer(declared), declared.peerCount(), untilTime);
+        history.reached(record);
+        accepted = record.offset();
+        if (numbering != null && history.isBlockDue(offsetOfIndex0 + accepted)) {
+          writeWaiting(history);
+          if (!history.awaitsEvent()) {
+            return true;
+          }
+        }
+      } while (accepted < to
+          && record.time() < untilTime
+          && takeOne(history, bytes, offsetOfIndex0));
+      return false;
+    } finally {
+      receives.endRun(history);
+    }
+  }
+
+  /** The index in the bytes up to which the last call took them. */
+  int accepted() {
+    return accepted;
+  }
+
+  /** Call before it goes on to another history, or finishes. */
+  void leave() {
+    events.endRow();
+  }
+
+  private int firstPeer(Declarations declared) {
+    return shelvedPeers == null ? declared.firstPeer() : 0;
+  }
+
+  /** Returns false if the bytes end within the record. */
+  private boolean takeOne(RecordState history, byte[] bytes, long offsetOfIndex0) {
+    int type = record.next();
+    Declarations declared = history.declared;
+    if (type >= RAISE && type <= LOWER_KEY) {
+      declared.requireFlag(record.argument());
+      events.addChange(history.number(), type, record, history.isNoted());
+      history.addedEvent(record.time());
+      if (type == RAISE_KEY && history.mayHaveOldKeys() && record.keyNumber() < 0) {
+        writeRare(history, bytes, offsetOfIndex0);
+      }
+    } else if (type == HistoryDecoder.HEARD) {
+      receives.add(record, firstPeer(declared) + declared.peer(record.argument()));
+    } else if (type == PEER) {
+      addPeer(history);
+    } else if (type != HistoryDecoder.INCOMPLETE) {
+      takeRare(type, history, bytes, offsetOfIndex0);
+    }
+    return type != HistoryDecoder.INCOMPLETE;
+  }
+
+  private void writeRare(RecordState history, byte[] bytes, long offsetOfIndex0) {
+    int end = record.offset();
+    RareRecords.write(rare, history, bytes, accepted, end, offsetOfIndex0 + end);
+  }
+
+  private void takeRare(int type, RecordState history, byte[] bytes, long offsetOfIndex0) {
+    if (type == RAISED_TWICE) {
+      history.declared.requireFlag(record.argument());
+    }
+    writeRare(history, bytes, offsetOfIndex0);
+    if (type == OPEN) {
+      history.markOpened(record.direct(), KeySpelling.beginsOld(record));
+      history.markBlock(offsetOfIndex0 + record.offset());
+    } else if (type == FLAG && numbering != null) {
+      history.declared.addFlag(numbering.flags.number(record.text()));
+    } else if (type == NOTE) {
+      history.expectNotedEvent();
+    } else if (type == SKIP) {
+      // Otherwise it would hide the entry that has this time and position.
+      if (record.time() > history.lastEntryTime() || record.position() > history.position()) {
+        events.addSkip(history.number(), record);
+      }
+      history.addedSkip(record.time());
+    } else if (record.position() > history.position()) {
+      events.addEvent(history.number(), type, record, history.isNoted(), history.latestWall());
+      history.addedEvent(record.time());
+    }
+  }
+
+  private void addPeer(RecordState history) {
+    if (numbering == null) {
+      return;
+    }
+    // Making room moves the peers, whose indexes the waiting receives have.
+    if (!history.declared.hasRoomForPeer()) {
+      writeWaiting(history);
+    }
+    int peer = numbering.histories.of(record.id());
+    if (peer == HistoryNumbers.NONE) {
+      throw new CorruptHistoryException("it has heard from one history too many for a run");
+    }
+    history.declared.addPeer(peer);
+  }
+
+  private void writeWaiting(RecordState history) {
+    receives.endRun(history);
+    writeWaiting();
+  }
+
+  /** Call between histories, before anything moves the band's peers. */
+  void writeWaiting() {
+    if (band != null) {
+      receiveCount +=
+          receives.write(shelvedPeers == null ? band.peers : shelvedPeers, numbering != null);
+      events.nameFlags(band, tally);
+    }
+    if (draft.size + events.draft.size + rare.size > Page.FULL_WORDS) {
+      seal();
+    }
+  }
+
+  private void count(int timeline, int number, int event) {
+    EventRow change = events.event(event);
+    long time = change.time();
+    int flag = change.flag();
+    if (numbering != null
+        && band != null
+        && numbering.flags.isChange(flag, change.hasValue())
+        && band.countChange(Band.slotOf(timeline), number, flag, change.raises())) {
+      RareRecords.writeFirstRaise(rare, timeline, flag, time);
+    }
+  }
+
+  /** Hands over all that it has taken. */
+  void finish() {
+    writeWaiting();
+    if (draft.size + events.draft.size + rare.size > Page.HEADER_WORDS) {
+      seal();
+    }
+  }
+
+  private void seal() {
+    Page.endSection(draft, Page.RECEIVES);
+    int eventsStart = draft.size;
+    events.endRow();
+    draft.addAll(events.draft);
+    Page.endSection(draft, Page.EVENTS);
+    if (numbering != null) {
+      ChangeList.write(events, eventsStart, sort, draft);
+    }
+    Page.endSection(draft, Page.CHANGES);
+    draft.addAll(rare);
+    Page.endSection(draft, Page.RARE);
+    sink.accept(Page.of(draft, receiveCount + events.count()));
+    draft.size = Page.HEADER_WORDS;
+    receiveCount = 0;
+    events.clear();
+    rare.size = 0;
+  }
+}

@@ -1,0 +1,110 @@
+package io.cutwatch.checker.index;
+
+import io.cutwatch.checker.TaskRunner;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * The pages of a stretch of the run, in the order in which they were read, with what searches need
+ * beside them: who heard from each process, and the landmarks. A <em>pass</em> adds pages from any
+ * number of tasks, and then transposes them together.
+ */
+final class PageLog {
+  /** Until a reader misses something, it keeps so much for each live process. */
+  private static final long FIRST_BYTES_PER_PROCESS = 16 << 10;
+
+  private static final int PASSES_PER_SHRINKING = 256;
+
+  final Rows rows = new Rows(0);
+  final PageRing ring = rows.ring;
+  final RowLists hearers = new RowLists(ring, RowLists.PLACE);
+  final Frontier frontier = new Frontier();
+  final Landmarks landmarks;
+
+  /** It is given every receive of a later time. */
+  final long startTime;
+
+  private final RunIndex run;
+  private final List<TransposeTask> writers = new ArrayList<>();
+  private final List<RowLists> lists = List.of(rows.receives, rows.events.lists, hearers);
+  private int timelines;
+  private long memoryBytes;
+  private long records;
+
+  PageLog(RunIndex run, long startTime) {
+    this.startTime = startTime;
+    this.run = run;
+    landmarks = new Landmarks(run, this);
+  }
+
+  /** Call while no task runs. */
+  void resize(long bytes) {
+    boolean shrinks = bytes < memoryBytes;
+    memoryBytes = bytes;
+    landmarks.resize(bytes);
+    makeRoom(shrinks ? Integer.MAX_VALUE : 0);
+  }
+
+  /** Call while no task runs, before anything concerns so many timelines. */
+  void cover(int count) {
+    while (timelines < count) {
+      frontier.add(timelines++);
+    }
+    lists.forEach(each -> each.makeRoom(count));
+  }
+
+  /**
+   * Ends a pass, once its tasks have ended. Returns how many receives and events they added.
+   *
+   * @param meanwhile any other work that may run beside that, which is given the pass's pages
+   */
+  long endPass(List<Transposer> parts, List<Consumer<List<Page>>> meanwhile, TaskRunner tasks) {
+    List<Page> pages = new ArrayList<>();
+    for (Transposer part : parts) {
+      pages.addAll(part.pages);
+      part.pages.clear();
+      part.omitMisfits(frontier);
+    }
+    long added = pages.stream().mapToLong(Page::records).sum();
+    records += added;
+    while (writers.size() < parts.size()) {
+      writers.add(new TransposeTask(frontier, hearers, writers.size()));
+    }
+    writers.forEach(writer -> writer.assign(parts, timelines));
+    // The first task tells the runner the kind of them all.
+    List<Runnable> all = new ArrayList<>(writers.subList(0, parts.size()));
+    meanwhile.forEach(work -> all.add(1, () -> work.accept(pages)));
+    all.add(1, () -> landmarks.update(added, () -> sample(pages), run.liveCount(), timelines));
+    tasks.runAll(all);
+    makeRoom(1 + timelines / PASSES_PER_SHRINKING);
+    return added;
+  }
+
+  /** The sender's {@link PackedPoint} word of any one receive, or perhaps 0. */
+  private long sample(List<Page> pages) {
+    long hash = Hashes.mix(records) >>> 1;
+    if (pages.isEmpty()) {
+      return 0;
+    }
+    Page page = pages.get((int) (hash % pages.size()));
+    int at = page.start(Page.RECEIVES);
+    int length = page.end(Page.RECEIVES) - at;
+    if (length == 0) {
+      return 0;
+    }
+    var row = new ReceiveRow(page.words, at);
+    for (long chosen = at + (hash >>> Integer.SIZE) % length; row.end() <= chosen; ) {
+      row = new ReceiveRow(page.words, row.end());
+    }
+    long entry = row.entry(row.count() - 1);
+    return PackedPoint.of(row.other(entry), row.time(entry) - row.lag(entry));
+  }
+
+  private void makeRoom(int listsToShrink) {
+    long listed = lists.stream().mapToLong(RowLists::bytes).sum();
+    ring.endPass(
+        FIRST_BYTES_PER_PROCESS * run.liveCount(), Math.max(memoryBytes / 4, memoryBytes - listed));
+    lists.forEach(each -> each.shrink(listsToShrink));
+  }
+}
