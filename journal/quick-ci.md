@@ -16,6 +16,36 @@ The scheduler is in Python, which has `wait4`, `sched_setaffinity` and `SCHED_ID
 **The count is the same.** At `e1ee60d8`, `mvn verify` with the old flags was run with an extension that skips each test's body, so that it expands every parameterized test.
 It reported 5,695 tests in 530 classes. A real run of the queue had the same number in every class.
 
+## Runs
+
+All on one machine of 32 cores, whose other work kept the load average between 40 and 100.
+
+| run | took | CPU, in core-minutes |
+| --- | --- | --- |
+| `.ci/run` at `e1ee60d8`, with no recorded costs and the seeded tests one after another | 33:45. The build ended at 0:56, and the last test that is not seeded at 20:10 | 446: properties 159, simulation 120, the other tests and the scripts 162 |
+| `testing/run` at `59c7cad6`, on five cores | 16:31 | 37, and its jobs held cores for 64 |
+| `testing/run --changed`, after an edit in `store`, on five cores | 1:39, for 114 of the 340 classes that it can reach | 4 |
+
+446 core-minutes are 14 minutes of 32 cores, so that is the limit until the seeds get cheaper. The cores that the jobs hold come to 13 minutes of the machine.
+
+## The seeds
+
+We had guessed that they take 9 core-hours, and that generators and the oracle waste much of it. They took 4.6, each package in one JVM with the parallel collector.
+
+| finding, by async-profiler or the run above | what was done |
+| --- | --- |
+| `OneBadNodeTest` ran for 451 s on one thread, and each property ends on a few long seeds | The module's tests run side by side. Its gain was not timed alone. |
+| The optimizing compiler took 47% of the first 135 s on eight cores | One JVM for each package, and not for each class. |
+| The check of durability asked empty stores for every byte, and each refusal was two exceptions: 15% of the JVM's samples | It asks such a store once. That left 7%, in a profile of one story. |
+| Properties: the oracle 8%, recording 1%, assertions under 1%. The rest is the product, built anew for each restart and base | Nothing. |
+| The checker parses each condition again and again: 9% of the properties | Nothing. It would save half a minute, and belongs in the checker. |
+
+## Tests that failed now and then
+
+- `NamesakeRunsTest` deleted a run and started a shipper. The store hears of a deletion later than the client, and a shipper that comes between takes the run up, which hides the bug that the test expects.
+  That is our reading of one failure in six plays under load. The set-up now waits until another shipper has heard of the deletion.
+- Ports: as root, each JVM has a network of its own. No clash was seen.
+
 ## Checks that had been weakened
 
 `DamageTest`, `RecoveryTest` and `DoubtsTest` excused every outage beside a lost host. The excuse is right while that host has said nothing, since

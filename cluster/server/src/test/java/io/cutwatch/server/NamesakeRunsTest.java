@@ -168,7 +168,7 @@ class NamesakeRunsTest extends HostFixture {
     if (onlyMarksAreLeft) {
       deleted.delete();
     }
-    cluster.client.deleteRun(RUN);
+    deleteRunOnTheStoreToo();
     ship("h", "spool");
     eventually("its spools are gone", () -> !Files.exists(deleted.directory()) && hasNoMarks());
     cluster.stop(0);
@@ -192,7 +192,7 @@ class NamesakeRunsTest extends HostFixture {
       start(RUN);
       live(RUN, "spool", "b", true);
       SpoolRun deleted = directory();
-      cluster.client.deleteRun(RUN);
+      deleteRunOnTheStoreToo();
       ship("h", "spool");
       eventually("its spools are gone", () -> !Files.exists(deleted.directory()) && hasNoMarks());
       cluster.stop(0);
@@ -547,6 +547,16 @@ class NamesakeRunsTest extends HostFixture {
         "the status says what to do", () -> problems().toString().contains("cutwatch abandon"));
     cluster.client.deleteRun(RUN);
     assertThat(missingCopies()).isZero();
+  }
+
+  /** The store hears of it after the client, and a shipper that came between would take it up. */
+  private void deleteRunOnTheStoreToo() throws IOException, InterruptedException {
+    live(RUN, "witness", "w", false);
+    Path witnessed = new Spool(root.resolve("witness")).run(RUN).directory();
+    cluster.client.deleteRun(RUN);
+    Shipper witness = ship("witness", "witness");
+    eventually("another shipper has heard of it", () -> !Files.exists(witnessed));
+    witness.close();
   }
 
   private List<String> problems() {
