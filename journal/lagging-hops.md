@@ -12,7 +12,7 @@ the forward side floods the producers', and neither reaches the one old message.
 1. `PromptSearch` goes back along the chains that skip the fewest records. A process acts on a message soon after it came, however long that was on its way.
    It takes turns with the quick search, and gets more steps and an earlier start while it is the one that finds the chains.
 2. A cone that has scanned for 512 turns leaves its clock, and how far down that is whole, in `ScannedPasts`. A later cone that reaches its point skips that part.
-   This is for proofs, which need a clock's exact entry, and for the chains that are not prompt.
+   All shards share the last eight. This is for proofs, which need a clock's exact entry, and for the chains that are not prompt.
 3. A cone yields after 200,000 of effort (`Patience`). It then says no, and its caller knows that. A newcomer takes the no as it is, which only proposes an instance.
    The elimination and a narrow proof ask again in a later turn, and the cone goes on where it stopped.
 
@@ -31,8 +31,20 @@ So the prompt search is nearly all of the gain.
 Giving it more steps while it wins took a change from about 250 to 109, and from over 1,000 to 509 with pauses of up to 40 ms. Those runs differ in their rates too.
 Consumers that take batches of 20 or of 200 cost about 750 for each change.
 
+On three nodes with 600 processes, 320,000 messages and 10,000 files a second, all on eight cores. Each row is one run, of 40 or 90 s.
+The second watch has its own flag, but many of its matches pair a producer with a consumer, so their proofs cross the lag too.
+
+| p99 of the delay | the watch on files | the second watch |
+| --- | --- | --- |
+| lag of 5 s, before proofs yielded | 0.16 s | 0.18 s |
+| lag of 5 s | 0.05 s | 0.12 s |
+| lag of 30 s, before proofs yielded | 0.32 s | 0.33 s |
+| lag of 30 s | 0.08 s | 0.30 s |
+
 ## What failed, and wrong guesses
 
+- **A paused scan in place of the one that it was built on.** Once proofs yielded, a scan that had hardly begun replaced a deep one, and proofs read the whole lag again.
+  With a profiler on, the second watch then had a p99 of 1.3 s. A scan now replaces another only once it has got beyond that one's point.
 - **Prompt steps for every slow question.** They decode old blocks, and an early version doubled the time of `ManyHoldersTest`. So the search lives on credit:
   it earns a quarter of what cones cost, and a usual cone's cost for each chain that it finds. Where cones are cheap it soon has none.
 - **A long cone is rarer than it seemed.** At the newest records, a history whose senders are all in the cone already is skipped whole. So the cost appears only once a checker is a little behind,
@@ -44,4 +56,4 @@ Consumers that take batches of 20 or of 200 cost about 750 for each change.
 
 - Searches can evict each other's cones, so each pause lets the next search go on for 256 longer, until the shard is idle. That ensures an end, at the price of longer turns under lasting overload.
 - The sweeps of counts, holds and gauges, and the hazards, still finish each search that they begin.
-- Each shard shares scans only with itself.
+

@@ -7,6 +7,7 @@ import io.cutwatch.checker.base.Base;
 import io.cutwatch.checker.PageFile;
 import io.cutwatch.checker.causality.Cones;
 import io.cutwatch.checker.causality.Handoffs;
+import io.cutwatch.checker.causality.ScannedPasts;
 import io.cutwatch.checker.causality.Starts;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
@@ -27,7 +28,7 @@ final class Product implements Way {
     this.useHandoffs = useHandoffs;
     var pages = new ScratchFile(scratch).newPager(MEMORY_BYTES / 8, new SpareMemory(0));
     run = new RunIndex(Base.START, histories::read, pages.newScratch(), MEMORY_BYTES / 2);
-    handoffs = new Handoffs(run, new Effort(pages));
+    handoffs = new Handoffs(run, new Effort(pages), new ScannedPasts());
     cones = handoffs.cones();
     starts = new Starts(handoffs);
     cut = new int[histories.count()];

@@ -8,6 +8,7 @@ import io.cutwatch.checker.base.Base;
 import io.cutwatch.checker.base.KeptBases;
 import io.cutwatch.checker.base.TrimmedUnreadException;
 import io.cutwatch.checker.base.UnknownBaseException;
+import io.cutwatch.checker.causality.ScannedPasts;
 import io.cutwatch.checker.explain.CutInquiry;
 import io.cutwatch.checker.explain.Inquiry;
 import io.cutwatch.checker.explain.MissInquiry;
@@ -127,7 +128,8 @@ public final class Checker {
             8 * sixteenth,
             resources.overflow(),
             resources.thresholds());
-    ofShards.forEach(pager -> shards.add(new ShardTask(run, pager)));
+    var pasts = new ScannedPasts();
+    ofShards.forEach(pager -> shards.add(new ShardTask(run, pager, pasts)));
     watches = new Watches(run, shards, bases, this.findings);
     watches.resize(4 * sixteenth);
   }

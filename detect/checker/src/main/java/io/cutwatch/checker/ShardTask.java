@@ -1,6 +1,7 @@
 package io.cutwatch.checker;
 
 import io.cutwatch.checker.causality.Handoffs;
+import io.cutwatch.checker.causality.ScannedPasts;
 import io.cutwatch.checker.index.Effort;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.match.WatchChecker;
@@ -111,12 +112,12 @@ final class ShardTask implements Runnable {
   private boolean holdsReading;
   private @Nullable WatchChecker inTurn;
 
-  ShardTask(RunIndex run, Pager pager) {
+  ShardTask(RunIndex run, Pager pager, ScannedPasts pasts) {
     this.run = run;
     this.pager = pager;
     turnEffort = run.thresholds().turnEffort();
     effort = new Effort(pager, run.thresholds());
-    handoffs = new Handoffs(run, effort);
+    handoffs = new Handoffs(run, effort, pasts);
   }
 
   WatchChecker add(Scratch scratch, Function<Shard, WatchChecker> maker) {

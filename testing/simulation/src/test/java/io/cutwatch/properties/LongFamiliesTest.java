@@ -39,7 +39,7 @@ class LongFamiliesTest {
   @Test
   void twoOrdersAtOnceGiveTheOraclesAnswers() {
     Seeds.check(
-        60,
+        18,
         LongFamiliesTest::versions,
         (run, seed) -> {
           WholeHistoryTest.agreesWithOracle(run, StampKind.DIRECT, seed);

@@ -113,8 +113,10 @@ public final class Cone {
   }
 
   private void borrow(long floor) {
-    ScannedPasts.Past past = pasts.bestFor(reached, floor);
-    for (int timeline = 0; past != null && timeline < reached.length; timeline++) {
+    ScannedPasts.Past past = pasts.bestFor(reached, floor, unscanned.topNewest(), borrowed);
+    for (int timeline = 0;
+        past != null && past != borrowed && timeline < reached.length;
+        timeline++) {
       follow(timeline, past.reached(timeline));
     }
     borrowed = past;
@@ -389,7 +391,7 @@ public final class Cone {
 
   /** Scans the newest stretch for one turn, stopping at the time in question. */
   private void scanNewest(long floor) {
-    if (++unsharedTurns % (1 + turnsToShare / 8) == 0 && borrowed == null) {
+    if (++unsharedTurns % (1 + turnsToShare / 8) == 0) {
       borrow(floor);
     }
     Timeline timeline = run.numbered(unscanned.topTimeline());

@@ -17,14 +17,15 @@ public final class Cones {
   private final Effort effort;
   private final Receives receives;
   private final Patience patience;
-  private final ScannedPasts pasts = new ScannedPasts();
+  private final ScannedPasts pasts;
 
   /** The last used first. */
   private final Cone[] cones = new Cone[KEPT];
 
   private final long[] points = new long[KEPT];
 
-  Cones(RunIndex run, Effort effort, Patience patience) {
+  Cones(RunIndex run, Effort effort, Patience patience, ScannedPasts pasts) {
+    this.pasts = pasts;
     this.patience = patience;
     this.effort = effort;
     this.run = run;

@@ -39,7 +39,7 @@ public final class Handoffs {
    */
   private long[] answers = {};
 
-  public Handoffs(RunIndex run, Effort effort) {
+  public Handoffs(RunIndex run, Effort effort, ScannedPasts pasts) {
     this.effort = effort;
     patience = new Patience(effort, run.thresholds().shortcuts().effortToYield());
     prompt = new PromptSearch(run, effort);
@@ -47,7 +47,7 @@ public final class Handoffs {
     clockEntries = new ClockEntries(run, effort, patience);
     this.run = run;
     landmarks = run.landmarks();
-    cones = new Cones(run, effort, patience);
+    cones = new Cones(run, effort, patience, pasts);
     prefetch = new RowPrefetch(run);
   }
 

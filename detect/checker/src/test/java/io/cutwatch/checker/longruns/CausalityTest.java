@@ -6,12 +6,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cutwatch.checker.causality.Answer;
 import io.cutwatch.checker.causality.ClockEntries;
 import io.cutwatch.checker.causality.ClockSweep;
+import io.cutwatch.checker.causality.CommonCauses;
 import io.cutwatch.checker.causality.Cone;
 import io.cutwatch.checker.causality.Handoffs;
+import io.cutwatch.checker.index.PackedPoint;
 import io.cutwatch.checker.index.Timeline;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
+import org.agrona.collections.LongArrayList;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -65,6 +68,35 @@ class CausalityTest {
     if (random.nextInt(5) == 0) {
       sweep();
     }
+    actors.stream().limit(8).forEach(this::seekCommonCause);
+  }
+
+  /** The hardest crowd is the latest of some processes' times that a point follows. */
+  private void seekCommonCause(Actor actor) {
+    int read = actor.positionAt(timeline(actor).known());
+    Actor.Event event = read == 0 ? null : actor.events.get(read - 1);
+    if (event == null || hasGaps || !isPastRead(event)) {
+      return;
+    }
+    var points = new LongArrayList();
+    actors.stream()
+        .filter(other -> event.clock()[other.number] > 0)
+        .limit(2 + read % 16)
+        .forEach(
+            other -> points.addLong(PackedPoint.of(other.number, event.clock()[other.number])));
+    if (!points.isEmpty()) {
+      long later = PackedPoint.of(actor.number, event.time());
+      long cause = new CommonCauses(index.run, index.effort, index.handoffs).between(points, later);
+      assertThat(points).allMatch(point -> hasInItsCone(cause, point));
+      assertThat(hasInItsCone(later, cause)).isTrue();
+    }
+  }
+
+  private boolean hasInItsCone(long later, long earlier) {
+    Cone past = index.handoffs.cones().create();
+    past.add(index.run.numbered(PackedPoint.timeline(later)), PackedPoint.time(later));
+    return past.reaches(
+        index.run.numbered(PackedPoint.timeline(earlier)), PackedPoint.time(earlier));
   }
 
   private Actor another(Actor actor) {

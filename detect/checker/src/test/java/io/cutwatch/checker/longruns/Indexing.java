@@ -9,6 +9,7 @@ import io.cutwatch.checker.Overflow;
 import io.cutwatch.checker.TaskRunner;
 import io.cutwatch.checker.base.Base;
 import io.cutwatch.checker.causality.Handoffs;
+import io.cutwatch.checker.causality.ScannedPasts;
 import io.cutwatch.checker.index.Effort;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Shortcuts;
@@ -131,7 +132,7 @@ final class Indexing {
     actors.forEach(this::timeline);
     shipping.tellLengths(run::grew);
     effort = new Effort(pager);
-    handoffs = new Handoffs(run, effort);
+    handoffs = new Handoffs(run, effort, new ScannedPasts());
   }
 
   Timeline timeline(Actor actor) {
