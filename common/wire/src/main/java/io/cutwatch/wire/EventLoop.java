@@ -78,6 +78,7 @@ final class EventLoop implements Loop {
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
   private final Queue<Timer> timers = new PriorityQueue<>();
   private final Consumer<SelectionKey> serve = this::serve;
+  private final Runnable serveAll;
   private final CompletableFuture<Void> ended = new CompletableFuture<>();
   private volatile @Nullable Selector sleepingOn;
   private volatile boolean closing;
@@ -94,6 +95,7 @@ final class EventLoop implements Loop {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+    serveAll = () -> select(all, 0);
     thread = Daemons.named(name).newThread(this::run);
     thread.start();
   }
@@ -172,7 +174,7 @@ final class EventLoop implements Loop {
       Timer timer = timers.remove();
       if (timer.endsDoze) {
         dozes--;
-        select(all, 0);
+        runLogged(serveAll); // Whatever happens there, the task must run.
       }
       timer.task.run();
     }
