@@ -218,6 +218,7 @@ their file names.
 - [Thousands of `ALL` watches could not be added to a large roster in time](all-globs-time-out-start.md)
 - [Any user of the machine could control a cluster that had no credential](another-user-controls-cluster.md)
 - [Every port spoke TLS 1.2 too](api-accepts-tls-1.2.md)
+- [No Maven project could use the archive's jars](archive-jars-fail-in-maven.md)
 - [An `AT LEAST` cut was not the earliest, and did not say so](at-least-cut-not-earliest-and-names-no-gap.md)
 - [`AT LEAST` ran a node out of heap behind a silent process](at-least-runs-out-of-heap.md)
 - [`AT LEAST` waited until the finish for an abandoned host's history](at-least-waits-after-abandon.md)

@@ -1,5 +1,4 @@
 import io.cutwatch.probe.Probe;
-import java.io.EOFException;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -14,12 +13,13 @@ import java.nio.channels.SocketChannel;
  * A server that does nothing but read and write, and clients that saturate it.
  *
  * <p>Echo server PORT, or Echo client PORT and the arguments of {@link Slices}. With -Dframed=true,
- * both ends use {@link Framing}.
+ * both ends use {@link Framing}. With -Dshort=true, each request has a connection of its own.
  */
 final class Echo {
   private static final int MESSAGE_BYTES = 100;
   private static final int CLIENT_THREADS = 4;
   private static final int CONNECTIONS_OF_EACH = 16;
+  private static final boolean IS_SHORT = Boolean.getBoolean("short");
   private static final Probe PROBE =
       Boolean.getBoolean("framed") ? Probe.open("echo-" + ProcessHandle.current().pid()) : null;
 
@@ -78,15 +78,16 @@ final class Echo {
         for (SelectionKey key : selector.selectedKeys()) {
           Echo client = (Echo) key.attachment();
           if (client.read(buffer.clear()) < 0) {
-            throw new EOFException();
+            client.channel.close();
+            continue;
           }
           handle(client.channel.hashCode() & 63);
           client.write(buffer.flip());
         }
         selector.selectedKeys().clear();
       }
-    } catch (IOException loadHasEnded) {
-      Runtime.getRuntime().halt(0);
+    } catch (IOException e) {
+      throw new IllegalStateException(e);
     }
   }
 
@@ -105,9 +106,14 @@ final class Echo {
       }
       while (true) {
         slices.awaitTurn();
-        for (Echo line : lines) {
+        for (int i = 0; i < lines.length; i++) {
+          Echo line = lines[i];
           for (buffer.clear(); buffer.hasRemaining(); ) {
             line.read(buffer);
+          }
+          if (IS_SHORT) {
+            line.channel.close();
+            line = lines[i] = new Echo(SocketChannel.open(address));
           }
           line.write(buffer.flip());
         }
