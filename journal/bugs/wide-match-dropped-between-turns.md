@@ -36,3 +36,4 @@ The new draws also met an older fault, in `DeathsTest`: an instance that was pen
 A retry now asks about that, as a proposal did.
 
 **Tests.** `GrowingHistoriesTest` failed at its second seed, with the gap above, and its shrunk form with an end that fell back. All six forms of `FlawedProofsTest` failed.
+On three real nodes, the tester's load then gave 38 of 38 matches in each of three plays, one with 900 workers. `ALL` with `FOR`, with `WITHIN 0ms` and with no clause, and `AT LEAST 590 ... FOR`, each gave 16 of 16.

@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Permits go from holder to holder by way of a third process, amid other messages. So a newcomer
@@ -30,6 +31,14 @@ class PermitsEffortTest {
     long ofHolds = new Peers(tooMany + " HOLDS permit[$k]@*", processes).effortToPass(permits);
     long ofHolders = new Peers(tooMany + " permit[$k]@*", processes).effortToPass(permits);
     assertThat(ofHolders).isLessThan(2 * ofHolds);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", " HOLDS"})
+  void aPermitCostsAtMostThreeTimesAsMuchAmongTenTimesAsMany(String count) {
+    long few = new Peers("AT LEAST 6" + count + " permit[$k]@*", 600).effortToPass(5);
+    long many = new Peers("AT LEAST 51" + count + " permit[$k]@*", 600).effortToPass(50);
+    assertThat(many / 50).isLessThan(3 * few / 5);
   }
 
   @Test

@@ -44,8 +44,18 @@ class CrossingsTest {
     }
   }
 
+  @Test
+  void keysThatPassFromWorkerToWorkerAnswerTheSameOrNameAGap() {
+    Seeds.check(
+        200,
+        Workers::handingOver,
+        (scenario, seed) -> new Scene(scenario, Workers.handingOver(seed), seed).check());
+
+    assertThat(agreedMatches.sum()).isPositive();
+  }
+
   void check(Scenario scenario, long seed) {
-    new Scene(scenario, seed).check();
+    new Scene(scenario, Crossings.generate(seed), seed).check();
   }
 
   /** What a checker has said of one arming. The detections are by instance. */
@@ -74,13 +84,13 @@ class CrossingsTest {
     /** By the key of each arming. */
     private final Map<String, Entrance> armings = new LinkedHashMap<>();
 
-    Scene(Scenario scenario, long seed) {
+    Scene(Scenario scenario, Scenario unshrunk, long seed) {
       this.scenario = scenario;
       random = Seeds.random(~seed);
       staging = Staging.draw(random);
       recording = new Recording(scenario, staging.stamps(), staging);
       // Taken from the unshrunk scenario and each watch's name, the moments survive shrinking.
-      List<Step> all = Crossings.generate(seed).steps();
+      List<Step> all = unshrunk.steps();
       entrances =
           scenario.watches().stream()
               .filter(watch -> watch.isValidFor(Runs.roster(recording)))

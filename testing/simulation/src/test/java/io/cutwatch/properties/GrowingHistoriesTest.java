@@ -8,11 +8,8 @@ import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.Detection;
 import io.cutwatch.model.HistoryIds;
 import io.cutwatch.model.RunFacts;
-import io.cutwatch.oracle.FlagId;
 import io.cutwatch.oracle.Scenario;
-import io.cutwatch.oracle.Step;
 import io.cutwatch.oracle.Watch;
-import io.cutwatch.oracle.Watch.Term;
 import io.cutwatch.probe.StampKind;
 import io.cutwatch.properties.Recording.History;
 import java.util.ArrayList;
@@ -22,7 +19,6 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -41,7 +37,14 @@ class GrowingHistoriesTest {
 
   @Test
   void wideMatchesAmongWorkersThatGoOnTalking() {
-    Seeds.check(300, seed -> workers(Seeds.random(seed)), this::check);
+    Seeds.check(300, Workers::talking, this::check);
+
+    assertThat(openEnds.sum()).isPositive();
+  }
+
+  @Test
+  void keysThatPassFromWorkerToWorker() {
+    Seeds.check(200, Workers::handingOver, this::check);
 
     assertThat(openEnds.sum()).isPositive();
   }
@@ -113,70 +116,5 @@ class GrowingHistoriesTest {
       wall = type == HistoryFormat.RESTART ? wall : record.wall();
     }
     return wall;
-  }
-
-  /** Workers mostly raise their keys and keep them, and some restart. */
-  private static Scenario workers(Random random) {
-    List<String> workers =
-        IntStream.range(0, random.nextInt(2, 10)).mapToObj(i -> "w-" + i).toList();
-    List<Step> steps = new ArrayList<>();
-    int length = random.nextInt(20, 150);
-    for (int i = 0; i < length; i++) {
-      String one = i < workers.size() ? workers.get(i) : pick(workers, random);
-      String key = "k" + random.nextInt(2);
-      int deed = random.nextInt(24);
-      if (deed < 10) {
-        steps.add(set(one, "busy", key, deed > 0));
-      } else if (deed < 13) {
-        steps.add(set(one, "owns", key, true));
-        steps.add(set(one, "owns", key, random.nextInt(8) == 0));
-      } else if (deed < 15) {
-        steps.add(set("driver", "wanted", key, random.nextInt(4) > 0));
-      } else if (deed == 15 && random.nextInt(3) == 0) {
-        steps.add(new Step(one, new Step.Restart(), null));
-      }
-      steps.add(new Step(random.nextBoolean() ? "driver" : one, new Step.Send("m" + i), null));
-      steps.add(new Step(pick(workers, random), new Step.Receive("m" + i), null));
-    }
-    new Scenario(steps, List.of())
-        .unfinished()
-        .forEach(process -> steps.add(new Step(process, new Step.End(), null)));
-    List<Step> timed = Timed.of(new Scenario(steps, List.of())).steps();
-    List<Watch> watches = new ArrayList<>();
-    for (List<Term> terms : wideForms(workers.size())) {
-      long micros = 10L * random.nextInt(length);
-      int clause = random.nextInt(5);
-      watches.add(
-          new Watch(
-              "wide-" + watches.size(),
-              terms,
-              List.of(),
-              clause == 0 ? Long.valueOf(0) : null,
-              clause == 1 || clause == 2 ? Long.valueOf(micros) : null,
-              random.nextInt(5) == 0,
-              random.nextInt(5) == 0 ? pick(timed, random).wallMicros() : null));
-    }
-    return new Scenario(LateWatchesTest.withOpeningTimes(timed), watches);
-  }
-
-  private static List<List<Term>> wideForms(int workers) {
-    int most = Math.max(2, workers - 1);
-    var wanted = new Term(false, false, "wanted", "$k", "driver");
-    return List.of(
-        List.of(new Term(true, false, "busy", "$k", "w-*")),
-        List.of(new Term(true, false, "busy", "k0", "w-*")),
-        List.of(new Term(true, true, "owns", "k0", "w-*")),
-        List.of(wanted, new Term(true, true, "owns", "$k", "w-*")),
-        List.of(wanted, new Term(false, most, true, "owns", "$k", "w-*")),
-        List.of(new Term(false, most, false, "busy", "$k", "w-*")),
-        List.of(new Term(false, most, false, "busy", "$k", "w-*", Term.Count.HOLDS)));
-  }
-
-  private static Step set(String process, String flag, String key, boolean value) {
-    return new Step(process, new Step.SetFlag(new FlagId(flag, key), value), null);
-  }
-
-  private static <T> T pick(List<T> choices, Random random) {
-    return choices.get(random.nextInt(choices.size()));
   }
 }

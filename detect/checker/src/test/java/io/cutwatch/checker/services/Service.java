@@ -9,6 +9,7 @@ import io.cutwatch.checker.base.Base;
 import io.cutwatch.model.Conclusion;
 import io.cutwatch.model.Detection;
 import io.cutwatch.model.Pieces;
+import io.cutwatch.model.RunFacts;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.probe.Probe;
 import io.cutwatch.probe.StampKind;
@@ -42,15 +43,18 @@ final class Service implements Findings {
 
   private final List<Node> nodes = new ArrayList<>();
   private final Map<Long, List<Runnable>> agenda = new HashMap<>();
+  private boolean sighted;
   private long tick;
   private long lastKey = 1_000_000_000;
 
   /** One process. */
   final class Node {
     private final ScriptedProbe history;
+    private final String name;
     private int shipped;
 
     private Node(String name) {
+      this.name = name;
       history = ScriptedProbe.openLive("run", name, "host", nodes.size() + 1, StampKind.DIRECT, 0);
       nodes.add(this);
       // Before a first event, its messages would carry no news, and leave no record.
@@ -116,6 +120,19 @@ final class Service implements Findings {
 
   List<Node> start(String name, int count) {
     return IntStream.range(0, count).mapToObj(i -> new Node(name + "-" + i)).toList();
+  }
+
+  /** The processes that have started are the roster, and are seen alive with each page. */
+  void fixRoster() {
+    sighted = true;
+    List<String> names = nodes.stream().map(node -> node.name).toList();
+    checker.factsChanged(new RunFacts(1, names, false, List.of(), List.of(), List.of()));
+  }
+
+  /** Nothing further happens, and every process closes its probe. */
+  void stop() {
+    agenda.clear();
+    nodes.forEach(node -> node.probe().close());
   }
 
   Node anyOf(List<Node> group) {
@@ -186,6 +203,7 @@ final class Service implements Findings {
       page.histories()[i] = node.history.id();
       page.offsets()[i] = node.shipped;
       page.starts()[i] = at;
+      page.aliveMicros()[i] = sighted ? tick * MICROS_PER_TICK : 0;
       page.lengths()[i] = (int) node.history.length() - node.shipped;
       node.history.read(node.shipped, page.bytes(), at, page.lengths()[i]);
       node.shipped += page.lengths()[i];

@@ -4,6 +4,8 @@ import io.cutwatch.checker.services.Service.Node;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 
 /** Correct programs, each with the watch that its author would write. Rates are for a second. */
 final class Services {
@@ -174,5 +176,96 @@ final class Services {
           then.run();
         };
     client.send(server, () -> server.send(client, granted));
+  }
+
+  /** Partitions pass from worker to worker by way of a driver, and have no owner for a moment. */
+  static void partitions(Service service, int workers, int keys, int moves, String clause) {
+    List<Node> all = service.start("worker", workers);
+    Node driver = service.start("driver", 1).get(0);
+    service.watch("wanted[$k]@driver-0 AND ALL NOT owns[$k]@worker-*" + clause);
+    service.fixRoster();
+    all.forEach(each -> each.set("owns", "none", false));
+    service.chatter(all, 20);
+    Node[] owners = new Node[keys];
+    IntConsumer assign =
+        key -> {
+          Node next = service.anyOf(all);
+          driver.send(
+              next,
+              () -> {
+                next.set("owns", key, true);
+                owners[key] = next;
+              });
+        };
+    for (int key : IntStream.range(0, keys).toArray()) {
+      service.after(
+          service.random.nextInt(500),
+          () -> {
+            driver.set("wanted", key, true);
+            assign.accept(key);
+          });
+    }
+    service.repeat(
+        moves,
+        () -> {
+          int key = service.random.nextInt(keys);
+          Node last = owners[key];
+          if (last != null) {
+            owners[key] = null;
+            last.set("owns", key, false);
+            last.send(driver, () -> assign.accept(key));
+          }
+        });
+  }
+
+  /** All permits of a pool are out, and each goes back to it and on to another process. */
+  static void fullPool(Service service, List<Node> clients, int permits, int turns, String count) {
+    service.watch("AT LEAST " + (permits + 1) + count + " permit[$k]@*");
+    Node pool = service.start("pool", 1).get(0);
+    Set<Node> busy = new HashSet<>();
+    var grant =
+        new Runnable() {
+          @Override
+          public void run() {
+            Node client = service.anyOf(clients);
+            if (!busy.add(client)) {
+              run();
+              return;
+            }
+            Runnable release =
+                () -> {
+                  client.set("permit", "db", false);
+                  busy.remove(client);
+                  client.send(pool, this);
+                };
+            pool.send(
+                client,
+                () -> {
+                  client.set("permit", "db", true);
+                  service.after(service.random.nextExponential() * 1e3 * permits / turns, release);
+                });
+          }
+        };
+    IntStream.range(0, permits).forEach(permit -> service.after(permit, grant));
+  }
+
+  /** A process hangs with all the locks. They expire and pass on, so each later holder matches. */
+  static void hungHolder(Service service, List<Node> clients, int keys, int turns) {
+    service.watch("lock[$k]@$a AND lock[$k]@$b WHILE ALIVE");
+    Node hung = service.start("hung", 1).get(0);
+    List<Node> servers = service.start("locks", 20);
+    Set<Integer> taken = new HashSet<>();
+    IntStream.range(0, keys).forEach(key -> hung.set("lock", key, true));
+    service.repeat(
+        turns,
+        () -> {
+          int key = service.random.nextInt(keys);
+          Node client = service.anyOf(clients);
+          Node server = servers.get(key % servers.size());
+          Runnable release = () -> client.send(server, () -> taken.remove(key));
+          if (taken.add(key)) {
+            client.send(server, () -> server.send(client, () -> client.hold("lock", key, release)));
+          }
+        });
   }
 }

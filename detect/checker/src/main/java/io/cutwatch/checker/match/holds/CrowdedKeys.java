@@ -13,9 +13,8 @@ final class CrowdedKeys {
   private static final int NEXT = 0;
   private static final int SETTLED = 1;
   private static final int LANES = 2;
-  private static final int UNLINKED = 3;
-  private static final int CLEARINGS = 4;
-  private static final int TEXT = 5;
+  private static final int CLEARINGS = 3;
+  private static final int TEXT = 4;
 
   private final Scratch scratch;
   private long latest;
@@ -44,20 +43,6 @@ final class CrowdedKeys {
 
   void useLane(long crowd, int lane) {
     scratch.set(crowd + LANES, Math.max(lanes(crowd), lane + 1));
-  }
-
-  /** So many of its next holds are each to begin a chain, and be proposed. */
-  void leaveUnlinked(long crowd, long holds) {
-    scratch.set(crowd + UNLINKED, holds);
-  }
-
-  /** Counts a hold off those, and returns false if none was left. */
-  boolean takeUnlinked(long crowd) {
-    long left = crowd == NULL ? 0 : scratch.get(crowd + UNLINKED);
-    if (left > 0) {
-      leaveUnlinked(crowd, left - 1);
-    }
-    return left > 0;
   }
 
   /** Notes how many restarts and gaps there have been, and returns whether that is news. */

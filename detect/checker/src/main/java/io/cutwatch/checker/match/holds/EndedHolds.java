@@ -26,10 +26,7 @@ final class EndedHolds {
   /** The number of the key's hold that ended before it. */
   static final int OF_SAME_KEY = 2;
 
-  /** The number of the hold before it in its chain. */
-  static final int IN_CHAIN = 3;
-
-  static final int WORDS = 4;
+  static final int WORDS = 3;
 
   private final WatchContext watch;
   private final Scratch scratch;
@@ -53,12 +50,11 @@ final class EndedHolds {
     stragglers = new Stragglers(scratch);
   }
 
-  long add(long start, long end, long ofSameKey, long inChain) {
+  long add(long start, long end, long ofSameKey) {
     list = list == NULL ? lists.create() : list;
     long hold = lists.append(list, start);
     scratch.set(hold + END, end);
     scratch.set(hold + OF_SAME_KEY, ofSameKey);
-    scratch.set(hold + IN_CHAIN, inChain);
     return lists.size(list);
   }
 
@@ -129,7 +125,7 @@ final class EndedHolds {
     return isBelowFloor(PackedPoint.timeline(scratch.get(hold + START)), scratch.get(hold + END));
   }
 
-  boolean isBelowFloor(int timeline, long end) {
+  private boolean isBelowFloor(int timeline, long end) {
     return !watch.origin().base().isEmpty()
         && end <= watch.origin().floor(watch.run().numbered(timeline));
   }

@@ -15,34 +15,24 @@ import io.cutwatch.checker.scratch.Scratch.Arena;
 import java.util.function.LongPredicate;
 
 /**
- * A row for each key of a term with HOLDS, with the last hold of each of its {@link Chains}: the
- * <em>tails</em>. Every open hold is one. {@link Quorums} lists its holders as tails. Most calls
- * are about the row that was selected last.
+ * A row for each key of a term with HOLDS, with its open holds: the <em>tails</em>. {@link Quorums}
+ * and {@link Occupants} list holders as tails. Most calls are about the row that was selected last.
  */
 final class KeyRows {
   /** The {@link EndedHolds} number of the key's latest. In a free row, the next free one. */
   static final int LAST_ENDED = 0;
 
-  /**
-   * A {@link PackedPoint} by which every hold had ended that is in no chain and has not expired; or
-   * 0.
-   */
-  static final int BOUND = 1;
-
-  /** The latest deadline of the holds that have expired, or {@link #NO_DEADLINE}. */
-  static final int EXPIRED = 2;
-
   /** The entry of {@link CrowdedKeys}, or NULL. */
-  static final int CROWD = 3;
+  static final int CROWD = 1;
 
-  private static final int PRINT_HIGH = 4;
-  private static final int PRINT_LOW = 5;
+  private static final int PRINT_HIGH = 2;
+  private static final int PRINT_LOW = 3;
 
   /** How many tails it has room for, and in the low half how many it has. */
-  private static final int SIZES = 6;
+  private static final int SIZES = 4;
 
-  private static final int TAILS = 7;
-  private static final int FIRST_TAILS = 8;
+  private static final int TAILS = 5;
+  private static final int FIRST_TAILS = 6;
 
   /** A tail's start, as a {@link PackedPoint}. */
   static final int START = 0;
@@ -50,18 +40,14 @@ final class KeyRows {
   /** Its end. While it is open, the complement of its lane and its number in the history. */
   static final int END = 1;
 
-  /** The latest deadline of the chain's holds that have ended. */
-  static final int DEADLINE = 2;
-
-  /** The {@link EndedHolds} number of the latest of those. */
-  static final int LATEST = 3;
+  /** See {@code ChainCover.predecessor}. */
+  static final int PREDECESSOR = 2;
 
   /** A hash of its own key, which under {@code [*]} is not the row's. */
-  static final int KEY = 4;
+  static final int KEY = 3;
 
-  private static final int TAIL_WORDS = 5;
+  private static final int TAIL_WORDS = 4;
   static final int WORDS = FIRST_TAILS + TAIL_WORDS;
-  static final long NO_DEADLINE = Long.MIN_VALUE;
 
   private static final int NUMBER_BITS = 40;
   private static final long NUMBER_MASK = (1L << NUMBER_BITS) - 1;
@@ -85,9 +71,14 @@ final class KeyRows {
   private int room;
 
   KeyRows(Scratch scratch, HashIndex byKey) {
+    this(scratch, byKey, 0);
+  }
+
+  /** Each row has so many more words, from {@link #extra} on. */
+  KeyRows(Scratch scratch, HashIndex byKey, int extraWords) {
     this.scratch = scratch;
     this.byKey = byKey;
-    lists = new Lists(scratch, Arena.GROUPS, WORDS);
+    lists = new Lists(scratch, Arena.GROUPS, WORDS + extraWords);
     openTails = new OpenTails(scratch);
   }
 
@@ -120,7 +111,7 @@ final class KeyRows {
   /** False if that one is free. */
   boolean selectNumbered(long index) {
     selectAt(lists.entry(list, index));
-    return get(BOUND) != FREE;
+    return get(CROWD) != FREE;
   }
 
   void create(Key key) {
@@ -133,8 +124,6 @@ final class KeyRows {
       firstFree = get(LAST_ENDED);
     }
     set(LAST_ENDED, EndedHolds.NONE);
-    set(BOUND, 0);
-    set(EXPIRED, NO_DEADLINE);
     set(CROWD, NULL);
     set(PRINT_HIGH, KeyPrint.high(key));
     set(PRINT_LOW, KeyPrint.low(key));
@@ -144,7 +133,7 @@ final class KeyRows {
   /** For a row with no tail. */
   void free() {
     byKey.remove(get(PRINT_HIGH), row);
-    set(BOUND, FREE);
+    set(CROWD, FREE);
     set(LAST_ENDED, firstFree);
     firstFree = row;
   }
@@ -165,8 +154,12 @@ final class KeyRows {
     scratch.set(address(tail, word), value);
   }
 
-  long address(int tail, int word) {
+  private long address(int tail, int word) {
     return tails + (long) TAIL_WORDS * tail + word;
+  }
+
+  long extra() {
+    return row + WORDS;
   }
 
   int tails() {

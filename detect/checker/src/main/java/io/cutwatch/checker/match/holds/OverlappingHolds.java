@@ -1,11 +1,9 @@
 package io.cutwatch.checker.match.holds;
 
 import static io.cutwatch.checker.match.holds.KeyRows.CROWD;
-import static io.cutwatch.checker.match.holds.KeyRows.DEADLINE;
-import static io.cutwatch.checker.match.holds.KeyRows.END;
 import static io.cutwatch.checker.match.holds.KeyRows.KEY;
 import static io.cutwatch.checker.match.holds.KeyRows.LAST_ENDED;
-import static io.cutwatch.checker.match.holds.KeyRows.LATEST;
+import static io.cutwatch.checker.match.holds.KeyRows.PREDECESSOR;
 import static io.cutwatch.checker.match.holds.KeyRows.START;
 import static io.cutwatch.checker.scratch.Scratch.NULL;
 
@@ -16,8 +14,10 @@ import io.cutwatch.checker.index.PackedPoint;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.match.changes.Change;
 import io.cutwatch.checker.match.elimination.KeptInterval;
+import io.cutwatch.checker.match.keys.ChainCover;
 import io.cutwatch.checker.match.keys.KeyIndex;
 import io.cutwatch.checker.match.keys.Newcomer;
+import io.cutwatch.checker.match.keys.OpenHolds;
 import io.cutwatch.checker.match.pattern.Atom;
 import io.cutwatch.checker.match.pattern.JoinPlan;
 import io.cutwatch.checker.match.pattern.Literal;
@@ -29,22 +29,25 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongConsumer;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The table of a term with HOLDS. While a key's holds fit into too few {@link Chains} for a match,
- * they are only logged. Once it is crowded, all of them go into {@link LaneTracks} too.
+ * The table of a term with HOLDS. While a key's holds fit into too few chains for a match (see
+ * {@link ChainCover}), they are only logged. Once it is crowded, all of them go into {@link
+ * LaneTracks} too.
  */
 final class OverlappingHolds extends HoldTable {
-  /** With so many tails beyond the count, the chains are unlikely to rule out the next hold. */
-  private static final int MANY_SPARE_TAILS = 32;
+  /** With so many chains beyond the count, they are unlikely to rule out the next hold. */
+  private static final int MANY_SPARE_CHAINS = 32;
 
   private final KeyIndex index;
   private final Newcomer newcomer;
   private final KeyRows row;
   private final EndedHolds ended;
-  private final Chains chains;
+  private final ChainCover chains;
   private final LaneTracks lanes;
   private final int count;
 
@@ -83,9 +86,9 @@ final class OverlappingHolds extends HoldTable {
             false,
             context.indexedThrough());
     newcomer = index.newcomer();
-    row = new KeyRows(scratch, byKey);
+    row = new KeyRows(scratch, byKey, ChainCover.WORDS);
     ended = new EndedHolds(watch);
-    chains = new Chains(watch, row, ended, newcomer, count, this::noteMiss);
+    chains = new ChainCover(watch, newcomer, scratch, new Open());
     lanes = new LaneTracks(this, index);
   }
 
@@ -97,6 +100,8 @@ final class OverlappingHolds extends HoldTable {
         return NULL;
       }
       row.create(keyOf(change));
+      chains.select(row.extra());
+      chains.clear();
     }
     if (crowded.isSettled(row.get(CROWD))) {
       return NULL;
@@ -118,18 +123,20 @@ final class OverlappingHolds extends HoldTable {
     newcomer.arrive(change);
     arriving = change;
     long start = PackedPoint.of(change.timeline(), change.time());
-    boolean links = !crowded.takeUnlinked(row.get(CROWD));
-    int tail = links ? chains.place(start) : chains.addChain();
-    if (row.get(tail, LATEST) != EndedHolds.NONE) {
-      noteMiss(tail);
+    final boolean tooFew = chains.add(count);
+    int chainCount = chains.chains();
+    if (chainCount - count >= MANY_SPARE_CHAINS) {
+      largestCrowd = Math.max(largestCrowd, chainCount);
     }
+    int tail = row.addTail();
+    row.set(tail, PREDECESSOR, chains.predecessor());
     row.set(tail, START, start);
     row.set(tail, KEY, KeyPrint.low(change.key()));
     row.open(tail, change.value());
     if (row.get(CROWD) != NULL) {
       row.setLane(tail, lanes.begin(row.get(CROWD), start));
     }
-    if (links && chains.areTooFew()) {
+    if (tooFew) {
       return NULL;
     }
     if (row.get(CROWD) == NULL) {
@@ -137,13 +144,6 @@ final class OverlappingHolds extends HoldTable {
       unturned = row.get(LAST_ENDED);
       entered = EndedHolds.NONE;
       row.set(CROWD, entering);
-    }
-    if (row.tails() - count >= MANY_SPARE_TAILS) {
-      largestCrowd = Math.max(largestCrowd, row.tails());
-      if (links) {
-        // Linking looks at every tail. The holds that skip it share that cost.
-        crowded.leaveUnlinked(row.get(CROWD), row.tails() / 2);
-      }
     }
     return row.get(CROWD);
   }
@@ -164,14 +164,12 @@ final class OverlappingHolds extends HoldTable {
     if (missedStart == row.get(tail, START)) {
       missedEnd = time;
     }
-    long number = ended.add(row.get(tail, START), time, row.get(LAST_ENDED), row.get(tail, LATEST));
-    row.set(LAST_ENDED, number);
-    row.end(tail, time);
-    row.set(tail, LATEST, number);
-    row.set(tail, DEADLINE, Math.max(row.get(tail, DEADLINE), deadline));
-    if (count == 1) {
-      row.removeTail(tail);
+    row.set(LAST_ENDED, ended.add(row.get(tail, START), time, row.get(LAST_ENDED)));
+    if (count > 1) {
+      chains.end(row.get(tail, START), time, row.get(tail, PREDECESSOR), deadline);
     }
+    row.end(tail, time);
+    row.removeTail(tail);
   }
 
   @Override
@@ -186,6 +184,7 @@ final class OverlappingHolds extends HoldTable {
 
   /** A row learns of a restart or a gap only when it is next used. */
   private void endCleared() {
+    chains.select(row.extra());
     if (row.get(CROWD) != NULL) {
       if (!crowded.noteClearings(row.get(CROWD), clearings)) {
         return;
@@ -194,9 +193,7 @@ final class OverlappingHolds extends HoldTable {
     }
     for (int tail = row.tails() - 1; tail >= 0 && cleared.length > 0; tail--) {
       int timeline = row.timeline(tail);
-      if (timeline < cleared.length
-          && row.startTime(tail) < cleared[timeline]
-          && row.isOpen(tail)) {
+      if (timeline < cleared.length && row.startTime(tail) < cleared[timeline]) {
         end(
             tail,
             HoldChanges.clearingAfter(run.numbered(timeline), row.startTime(tail)),
@@ -235,7 +232,6 @@ final class OverlappingHolds extends HoldTable {
   private void enterOpenHolds() {
     row.select(Key.of(crowded.key(entering)));
     IntStream.range(0, row.tails())
-        .filter(row::isOpen)
         .boxed()
         .sorted(Comparator.comparingLong(row::startTime))
         .forEachOrdered(tail -> row.setLane(tail, lanes.begin(entering, row.get(tail, START))));
@@ -259,7 +255,7 @@ final class OverlappingHolds extends HoldTable {
 
   @Override
   int rowWords() {
-    return KeyRows.WORDS;
+    return KeyRows.WORDS + ChainCover.WORDS;
   }
 
   @Override
@@ -283,7 +279,6 @@ final class OverlappingHolds extends HoldTable {
 
   private void collectRow() {
     endCleared();
-    chains.dropBelowFloor();
     if (row.tails() == 0 && !ended.has(row.get(LAST_ENDED))) {
       if (row.get(CROWD) != NULL) {
         crowded.settle(row.get(CROWD));
@@ -293,13 +288,13 @@ final class OverlappingHolds extends HoldTable {
   }
 
   /** Only the first that a hold is found to follow counts. */
-  private void noteMiss(int tail) {
-    if (arriving != null && row.timeline(tail) != arriving.timeline()) {
+  private void noteMiss(long start, long end) {
+    if (arriving != null && PackedPoint.timeline(start) != arriving.timeline()) {
       successor = arriving;
       arriving = null;
       successorEnd = KeptInterval.OPEN;
-      missedStart = row.get(tail, START);
-      missedEnd = row.isOpen(tail) ? KeptInterval.OPEN : row.get(tail, END);
+      missedStart = start;
+      missedEnd = end;
     }
   }
 
@@ -327,6 +322,7 @@ final class OverlappingHolds extends HoldTable {
     super.save(out);
     index.save(out);
     row.save(out);
+    chains.save(out);
     ended.save(out);
     lanes.save(out);
     out.put(cleared, cleared.length).put(entering).put(unturned).put(turned).put(entered);
@@ -338,6 +334,7 @@ final class OverlappingHolds extends HoldTable {
     super.load(in);
     index.load(in);
     row.load(in);
+    chains.load(in);
     ended.load(in);
     lanes.load(in);
     cleared = in.nextLongs();
@@ -346,5 +343,42 @@ final class OverlappingHolds extends HoldTable {
     turned = in.nextLong();
     entered = in.nextLong();
     clearings = in.nextLong();
+  }
+
+  private final class Open implements OpenHolds {
+    @Override
+    public int count() {
+      return row.tails();
+    }
+
+    @Override
+    public void replacePredecessor(int timeline, long former, long other) {
+      for (int tail = 0; tail < row.tails(); tail++) {
+        if (row.timeline(tail) == timeline && row.get(tail, PREDECESSOR) == former) {
+          row.set(tail, PREDECESSOR, other);
+        }
+      }
+    }
+
+    @Override
+    public int excuse(LongPredicate start, LongConsumer predecessors) {
+      int excused = 0;
+      for (int tail = 0; tail < row.tails(); tail++) {
+        if (start.test(row.get(tail, START))) {
+          noteMiss(row.get(tail, START), KeptInterval.OPEN);
+          if (row.get(tail, PREDECESSOR) != 0) {
+            predecessors.accept(row.get(tail, PREDECESSOR));
+            row.set(tail, PREDECESSOR, 0);
+          }
+          excused++;
+        }
+      }
+      return excused;
+    }
+
+    @Override
+    public void missed(long start, long end) {
+      noteMiss(start, PackedPoint.time(end));
+    }
   }
 }

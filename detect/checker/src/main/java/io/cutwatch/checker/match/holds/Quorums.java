@@ -32,7 +32,7 @@ import java.util.stream.IntStream;
 public final class Quorums {
   // Words of a tail: the rise of the holder that it relieved, and of the one that that relieved; or
   // 0.
-  private static final int RELIEVED = KeyRows.LATEST;
+  private static final int RELIEVED = KeyRows.PREDECESSOR;
   private static final int RELIEVED_BEFORE = KeyRows.KEY;
 
   private final WatchContext watch;

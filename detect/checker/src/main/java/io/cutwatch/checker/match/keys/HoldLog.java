@@ -8,11 +8,16 @@ import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.match.elimination.Shard;
 import io.cutwatch.checker.match.elimination.WallLimits;
+import io.cutwatch.checker.match.elimination.WatchContext;
 import io.cutwatch.checker.match.variables.Join;
 import io.cutwatch.checker.scratch.Allocator;
+import io.cutwatch.checker.scratch.Loader;
+import io.cutwatch.checker.scratch.Saver;
 import io.cutwatch.checker.scratch.Scratch;
 import io.cutwatch.checker.scratch.Scratch.Arena;
 import java.util.Arrays;
+import java.util.function.LongConsumer;
+import java.util.function.LongPredicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
 import org.agrona.collections.LongArrayList;
@@ -24,7 +29,8 @@ import org.agrona.collections.LongArrayList;
  *
  * <p>The newest holds are <em>listed</em>: a newcomer compares itself with those. The others are
  * <em>retired</em>. Each of them ended before the log's <em>bound</em>, which is a point on some
- * timeline, or before a listed hold began, or has expired.
+ * timeline, or before a listed hold began, or has expired. Where a {@link ChainCover} counts the
+ * holders, any that has ended may retire.
  *
  * <p>If the watch has {@link Deadlines}, that of a hold is the latest of all that had ended with
  * it, so it can expire together with those that it stands for.
@@ -33,9 +39,10 @@ import org.agrona.collections.LongArrayList;
  *
  * <pre>
  * header:  a word for {@link Groups}, newest chunk, holds, first listed, first not in a track, open holds,
- *          {@link Clearings} seen, {@link Readers}' cover, first that it does not cover, bound, its deadline
+ *          {@link Clearings} seen, {@link Readers}' cover, first that it does not cover, bound, its deadline,
+ *          the record of a {@link ChainCover} if its holders are counted
  * chunk:   the chunk before, the nearest before it that may have an open hold, then holds
- * hold:    {@link PackedPoint holder and start}, or 0 if it has gone; link, begins a chain, is in a track,
+ * hold:    {@link PackedPoint holder and start}, or 0 if it has gone; is in a track,
  *          end (0 if open); with deadlines, its own, and a point that follows all that it stands for
  * </pre>
  */
@@ -50,7 +57,8 @@ final class HoldLog {
   private static final int FIRST_UNCOVERED = 8;
   private static final int BOUND = 9;
   private static final int BOUND_DEADLINE = 10;
-  static final int HEADER_WORDS = 11;
+  private static final int CHAINS = 11;
+  static final int HEADER_WORDS = 12;
 
   private static final int OPEN_CHUNK_BEFORE = 1;
   private static final int FIRST_HOLD = 2;
@@ -61,11 +69,15 @@ final class HoldLog {
   private static final int CHUNK_SHIFT = 4;
   private static final int PER_CHUNK = 1 << CHUNK_SHIFT;
   private static final long IN_TRACK = PackedPoint.of(1, 0);
-  private static final long HEAD = PackedPoint.of(2, 0);
-  private static final int LINK_SHIFT = 2;
 
   /** Bounds the work of one newcomer. */
   static final int MAX_LISTED = 4096;
+
+  /** A watch for more holders than this gets no cover, since they would not fit the list. */
+  static final int MAX_COUNTED = MAX_LISTED / 4;
+
+  /** So many holds stay listed besides two for each that is open, so that those seldom move. */
+  private static final int SPARE_LISTED = 8;
 
   /** Bounds the work that an overlap has to catch up on. */
   private static final int MAX_PENDING = 8192;
@@ -81,6 +93,7 @@ final class HoldLog {
   private final Deadlines deadlines;
   private final Clearings clearings;
   private final Newcomer newcomer;
+  private final ChainCover chains;
   private final int holdWords;
 
   private long group;
@@ -90,7 +103,8 @@ final class HoldLog {
   /** The selected log's chunks, newest first, as far as they have been needed. */
   private final LongArrayList chunks = new LongArrayList();
 
-  HoldLog(Shard shard, Tracking tracking) {
+  HoldLog(WatchContext watch, Tracking tracking) {
+    Shard shard = watch.shard();
     scratch = shard.scratch();
     effort = shard.effort();
     run = shard.run();
@@ -101,6 +115,7 @@ final class HoldLog {
     deadlines = tracking.deadlines();
     clearings = tracking.clearings();
     newcomer = tracking.newcomer();
+    chains = new ChainCover(watch, newcomer, space, new Open());
     holdWords = deadlines.apply() ? 4 : 2;
   }
 
@@ -113,11 +128,23 @@ final class HoldLog {
     }
     chunks.clear();
     count = scratch.get(header + COUNT);
+    if (isCounted()) {
+      chains.select(scratch.get(header + CHAINS));
+    }
     if (scratch.get(header + CLEARINGS) != clearings.count()) {
       scratch.set(header + CLEARINGS, clearings.count());
       endCleared();
     }
     return true;
+  }
+
+  private boolean isCounted() {
+    return scratch.get(header + CHAINS) != NULL;
+  }
+
+  private long allocateChains() {
+    scratch.set(header + CHAINS, space.allocate(Arena.NOTES, ChainCover.WORDS));
+    return scratch.get(header + CHAINS);
   }
 
   private void endCleared() {
@@ -139,12 +166,15 @@ final class HoldLog {
    * Creates and selects a log for a group whose tracks are up to date, listing the last interval of
    * each. False if there are too many.
    */
-  boolean create(long newGroup) {
+  boolean create(long newGroup, boolean counted) {
     if (groups.holders(newGroup) > MAX_LISTED / 2) {
       return false;
     }
     groups.setRecord(newGroup, Groups.HOLD_LOG, space.allocate(Arena.NOTES, HEADER_WORDS));
     select(newGroup);
+    if (counted) {
+      chains.select(allocateChains());
+    }
     if (groups.holders(group) > 0) {
       groups.forEachTrack(group, any -> true, this::listLastInterval);
     }
@@ -157,10 +187,11 @@ final class HoldLog {
     }
     boolean up = tracks.isUp(track);
     long start = tracks.time(track, tracks.count(track) - (up ? 1 : 2));
-    long end = up ? 0 : tracks.lastTime(track);
-    append(PackedPoint.of(tracks.timeline(track).number(), start), IN_TRACK | end);
-    setDeadline(address(count - 1), deadlines.ofEnded(group));
-    countOpen(up ? 1 : 0);
+    append(PackedPoint.of(tracks.timeline(track).number(), start), IN_TRACK);
+    countOpen(1);
+    if (!up) {
+      close(address(count - 1), tracks.lastTime(track), deadlines.ofEnded(group));
+    }
   }
 
   /** Whether another hold may be added. If not, {@link #discard} the log. */
@@ -182,6 +213,24 @@ final class HoldLog {
     append(PackedPoint.of(holder, start), 0);
     countOpen(1);
     return count - 1;
+  }
+
+  /** Adds the newcomer. Returns true if it is in no set of so many overlapping holds. */
+  boolean addCounted(int holders) {
+    boolean tooFew = chains.add(holders);
+    setPredecessor(add(newcomer.timeline(), newcomer.start()), chains.predecessor());
+    long first = firstListed();
+    for (; count - first > 2 * scratch.get(header + OPEN) + SPARE_LISTED; first++) {
+      if (isOpen(first)) {
+        moveToEnd(first);
+      }
+    }
+    retireBefore(first);
+    return tooFew;
+  }
+
+  private boolean isOpen(long index) {
+    return startOf(index) != 0 && endOf(index) == 0;
   }
 
   private void append(long start, long end) {
@@ -258,6 +307,10 @@ final class HoldLog {
     scratch.set(hold + 1, scratch.get(hold + 1) | time);
     setDeadline(hold, deadline);
     countOpen(-1);
+    if (isCounted()) {
+      long predecessor = deadlines.apply() ? scratch.get(hold + PREDECESSOR) : 0;
+      chains.end(scratch.get(hold), time, predecessor, deadline);
+    }
   }
 
   private void setDeadline(long hold, long deadline) {
@@ -285,8 +338,8 @@ final class HoldLog {
   }
 
   /**
-   * Nobody need ever follow a holder whose life is over. So each such hold that has no link expires
-   * if it can, and leaves a hold of no length at its predecessor. Returns whether any did.
+   * Nobody need ever follow a holder whose life is over. So each such hold expires if it can, and
+   * leaves a hold of no length at its predecessor. Returns whether any did.
    */
   boolean expireLives() {
     boolean any = false;
@@ -296,7 +349,6 @@ final class HoldLog {
       if (start != 0
           && start != predecessor
           && start != PackedPoint.of(newcomer.timeline(), newcomer.start())
-          && link(index) == 0
           && deadlines.expire(group, newcomer.deadlineOfLife(start))) {
         enterInTracks();
         countOpen(endOf(index) == 0 ? -1 : 0);
@@ -389,29 +441,6 @@ final class HoldLog {
     return start == 0 || end == 0 ? 0 : PackedPoint.of(PackedPoint.timeline(start), end);
   }
 
-  /** A number for {@link ChainCover}, at first 0. */
-  int link(long index) {
-    return PackedPoint.timeline(scratch.get(address(index) + 1)) >> LINK_SHIFT;
-  }
-
-  void setLink(long index, int link) {
-    long word = address(index) + 1;
-    long old = scratch.get(word);
-    scratch.set(
-        word,
-        (old & (IN_TRACK | HEAD)) | PackedPoint.of(link << LINK_SHIFT, PackedPoint.time(old)));
-  }
-
-  /** Whether {@link ChainCover} has begun a chain with it. */
-  boolean isHead(long index) {
-    return startOf(index) != 0 && (scratch.get(address(index) + 1) & HEAD) != 0;
-  }
-
-  void setHead(long index, boolean head) {
-    long word = address(index) + 1;
-    scratch.set(word, (scratch.get(word) & ~HEAD) | (head ? HEAD : 0));
-  }
-
   /** Brings the group's tracks up to date. */
   void enterInTracks() {
     long first = scratch.get(header + FIRST_PENDING);
@@ -483,7 +512,7 @@ final class HoldLog {
       first++;
     }
     long[] holds = LongStream.range(first, count).map(this::address).toArray();
-    // Later ones that have gone leave blanks, so that links stay right.
+    // Later ones that have gone leave blanks, so that the header's indices stay right.
     for (int i = 0; i < holds.length; i++) {
       if (!outlasts(first + i, floor)) {
         scratch.set(holds[i], 0);
@@ -500,5 +529,51 @@ final class HoldLog {
     setBound(isAbove(scratch.get(old + BOUND), floor) ? scratch.get(old + BOUND) : 0);
     scratch.set(header + COVER, scratch.get(old + COVER));
     countOpen(scratch.get(old + OPEN));
+    if (scratch.get(old + CHAINS) != NULL) {
+      chains.moveTo(allocateChains());
+    }
+  }
+
+  void save(Saver out) {
+    chains.save(out);
+  }
+
+  void load(Loader in) {
+    chains.load(in);
+  }
+
+  /** They have predecessors only where deadlines apply. */
+  private final class Open implements OpenHolds {
+    @Override
+    public int count() {
+      return (int) scratch.get(header + OPEN);
+    }
+
+    @Override
+    public void replacePredecessor(int timeline, long former, long other) {
+      long hold = deadlines.apply() ? openHoldOf(timeline) : NULL;
+      if (hold != NULL && scratch.get(hold + PREDECESSOR) == former) {
+        scratch.set(hold + PREDECESSOR, other);
+      }
+    }
+
+    /** Only those of the dead, which leave the log. */
+    @Override
+    public int excuse(LongPredicate start, LongConsumer predecessors) {
+      for (long index = deadlines.apply() ? firstListed() : count; index < count; index++) {
+        if (isOpen(index) && deadlines.expire(group, newcomer.deadlineOfLife(startOf(index)))) {
+          enterInTracks();
+          predecessors.accept(scratch.get(address(index) + PREDECESSOR));
+          scratch.set(address(index), 0);
+          countOpen(-1);
+        }
+      }
+      return 0;
+    }
+
+    @Override
+    public void missed(long start, long end) {
+      newcomer.missed(group, PackedPoint.timeline(end), PackedPoint.time(end));
+    }
   }
 }

@@ -108,7 +108,7 @@ public final class KeyIndex {
     succession = new Succession(shard, groups, tracks, deadlines, newcomer);
     var tracking = new Tracking(spaces, groups, tracks, succession, deadlines, clearings, newcomer);
     turns = new Turns(shard, tracking);
-    log = new HoldLog(shard, tracking);
+    log = new HoldLog(watch, tracking);
     var parts = new KeyCollector.Parts(spaces, groups, tracks, turns, log, succession, lastMiss);
     collector = new KeyCollector(parts, negated, origin::floor);
     contested.or(plan.contestedFlags());
@@ -283,7 +283,7 @@ public final class KeyIndex {
       return false;
     }
     turns.enterInTracks(group);
-    return log.create(group);
+    return log.create(group, shared.isCounted(flag));
   }
 
   private long raiseInLog(Change rise, long group, Rivalry rivalry) {
@@ -427,7 +427,7 @@ public final class KeyIndex {
   }
 
   /** It has every change of the process up to this time. */
-  long through(Timeline process) {
+  public long through(Timeline process) {
     return indexedThrough.applyAsLong(process);
   }
 
@@ -488,6 +488,7 @@ public final class KeyIndex {
 
   public void save(Saver out) {
     groups.save(out);
+    log.save(out);
     tracks.save(out);
     clearings.save(out);
     lastMiss.save(out);
@@ -496,6 +497,7 @@ public final class KeyIndex {
 
   public void load(Loader in) {
     groups.load(in);
+    log.load(in);
     tracks.load(in);
     clearings.load(in);
     lastMiss.load(in);

@@ -93,12 +93,12 @@ public final class LastMiss {
     }
   }
 
-  /** An instance that a rise proposed ran out of intervals. */
-  public void starved(Instance instance, long time) {
+  /** These terms, of an instance that a rise proposed, ran out of intervals. */
+  public void starved(List<Literal> terms, long time) {
     riseTime = time;
     group = NULL;
     parts = NO_PARTS;
-    literals = instance.literals();
+    literals = terms;
   }
 
   /** A few intervals of each part around the miss. */

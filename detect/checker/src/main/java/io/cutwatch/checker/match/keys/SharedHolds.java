@@ -29,7 +29,6 @@ final class SharedHolds {
   private final Deadlines deadlines;
   private final HoldLog log;
   private final Readers readers;
-  private final ChainCover chains;
   private final Prefetch headers;
   private final Prefetch holds;
 
@@ -52,14 +51,13 @@ final class SharedHolds {
     this.log = log;
     leastScore = shard.run().thresholds().scoreToLogHolders();
     readers = new Readers(log, tracking.newcomer());
-    chains = new ChainCover(shard, log, tracking.newcomer());
     headers = new Prefetch(shard.scratch());
     holds = new Prefetch(shard.scratch());
     for (int flag : flags.stream().toArray()) {
       int needed = plan.holdersOfOneKey(flag);
       if (!plan.otherTwinsOf(flag).isEmpty()) {
         overlapScore.put(flag, 0);
-      } else if (needed > 2 && needed <= ChainCover.MAX_HOLDERS) {
+      } else if (needed > 2 && needed <= HoldLog.MAX_COUNTED) {
         holdersNeeded.put(flag, needed);
       }
     }
@@ -70,7 +68,7 @@ final class SharedHolds {
     return isCounted(flag) || overlapScore.get(flag) > leastScore;
   }
 
-  private boolean isCounted(int flag) {
+  boolean isCounted(int flag) {
     return holdersNeeded.containsKey(flag);
   }
 
@@ -86,7 +84,7 @@ final class SharedHolds {
   boolean add(long group, int flag) {
     used = true;
     if (isCounted(flag)) {
-      return chains.add(group, holdersNeeded.get(flag)) && deadlines.arePassed(group);
+      return log.addCounted(holdersNeeded.get(flag)) && deadlines.arePassed(group);
     }
     countRise(flag, log.hasOpen());
     readers.add();

@@ -1,5 +1,6 @@
 package io.cutwatch.checker.match.quotas;
 
+import static io.cutwatch.checker.scratch.Scratch.NULL;
 import static io.cutwatch.history.HistoryFormat.NO_WALL;
 import static java.util.Objects.requireNonNull;
 
@@ -91,9 +92,7 @@ final class CandidateSources {
         Party party = Party.of(process, context);
         parties.add(party);
         for (Lanes.Lane lane :
-            lanes == null
-                ? List.of(partOf(demand, process))
-                : lanes.getOrDefault(process, List.of())) {
+            lanes == null ? partOf(demand, process) : lanes.getOrDefault(process, List.of())) {
           own.add(new Source(sources.size(), process, lane, party.through));
         }
         if (demand.holds() == null) {
@@ -102,13 +101,21 @@ final class CandidateSources {
         }
       }
       sources.add(own);
-      watch.shard().effort().spend((long) Join.LOOKUP_EFFORT * own.size());
+      watch.shard().effort().spend(lanes == null ? 0 : (long) Join.LOOKUP_EFFORT * own.size());
     }
   }
 
-  private Lanes.Lane partOf(Demand demand, Timeline process) {
-    return new Lanes.Lane(
-        0, through -> new TrackedIntervals(demand.partOn(process), index, through));
+  /** None if the process has never raised a flag that the part needs. */
+  private List<Lanes.Lane> partOf(Demand demand, Timeline process) {
+    List<Literal> part = demand.partOn(process);
+    watch.shard().effort().spend(Join.LOOKUP_EFFORT);
+    boolean lacksOne =
+        part.stream()
+            .anyMatch(
+                term -> !term.negated() && index.track(process, term.flag(), term.key()) == NULL);
+    return lacksOne
+        ? List.of()
+        : List.of(new Lanes.Lane(0, through -> new TrackedIntervals(part, index, through)));
   }
 
   List<Demand> demands() {

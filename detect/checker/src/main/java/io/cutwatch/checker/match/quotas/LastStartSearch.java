@@ -1,6 +1,8 @@
 package io.cutwatch.checker.match.quotas;
 
 import io.cutwatch.checker.causality.Answer;
+import io.cutwatch.checker.causality.Cone;
+import io.cutwatch.checker.causality.Cones;
 import io.cutwatch.checker.causality.TimedPoint;
 import io.cutwatch.checker.index.HeapAllowance;
 import io.cutwatch.checker.index.Timeline;
@@ -55,8 +57,13 @@ final class LastStartSearch {
     }
   }
 
-  /** The demands' intervals, and the local parts that they make. */
-  record Match(List<Selection.Candidate> chosen, List<SeekableIntervals> parts) {
+  /**
+   * The demands' intervals, and the local parts that they make.
+   *
+   * @param past that of all its starts, if they are too many to ask about one by one
+   */
+  record Match(
+      List<Selection.Candidate> chosen, List<SeekableIntervals> parts, @Nullable Cone past) {
     /** Whether it has this head, or a later one of the same part or lane. */
     boolean reaches(Intervals head) {
       return parts.stream()
@@ -315,6 +322,10 @@ final class LastStartSearch {
   }
 
   private static boolean precedes(Timeline process, long end, Match match, Shard shard) {
+    if (match.past != null) {
+      shard.effort().spend(1);
+      return end != Span.OPEN && match.past.reaches(process, end);
+    }
     shard.effort().spend(match.parts.size());
     return match.parts.stream()
         .anyMatch(part -> shard.handoffs().follows(part.timeline(), part.start(), process, end));
@@ -399,7 +410,8 @@ final class LastStartSearch {
     List<SeekableIntervals> parts = candidateSources.partsOf(chosen);
     Obstacle obstacle = tools.elimination.judge(parts, goal.mayPassOver);
     if (obstacle == null) {
-      match = new Match(chosen, parts);
+      boolean wide = parts.size() > shard.run().thresholds().cap(Cones.KEPT);
+      match = new Match(chosen, parts, wide ? MatchPast.of(tools.watch, parts) : null);
       finished = true;
       return;
     }

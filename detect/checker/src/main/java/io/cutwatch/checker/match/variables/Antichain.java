@@ -1,10 +1,12 @@
 package io.cutwatch.checker.match.variables;
 
+import io.cutwatch.checker.causality.Cone;
 import io.cutwatch.checker.match.elimination.Shard;
 import io.cutwatch.checker.match.elimination.Span;
 import java.util.BitSet;
 import java.util.List;
 import org.agrona.collections.IntArrayList;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Seeks so many spans of which none precedes another. By Dilworth's theorem there are as many as it
@@ -15,6 +17,11 @@ import org.agrona.collections.IntArrayList;
  */
 public final class Antichain {
   private static final int NONE = -1;
+
+  /** Where all overlap, one question about all starts spares a costly no for each pair. */
+  private static final int REFUSALS_TO_ASK_ALL = 8;
+
+  private static final int PRECEDES_NONE = -1;
 
   private final List<Span> spans;
   private final int size;
@@ -41,6 +48,11 @@ public final class Antichain {
   private int seeker;
   private int next;
 
+  /** How often each span was found not to precede another. */
+  private final int[] refusals;
+
+  private @Nullable Cone past;
+
   /** The spans must be in the order {@link Span#BY_START}. */
   public Antichain(List<Span> spans, int size, Shard shard) {
     this.spans = spans;
@@ -48,6 +60,7 @@ public final class Antichain {
     this.shard = shard;
     before = new int[spans.size()];
     after = new int[spans.size()];
+    refusals = new int[spans.size()];
     takenBy = new int[spans.size()];
   }
 
@@ -111,7 +124,27 @@ public final class Antichain {
   }
 
   private boolean precedes(int one, int other) {
-    return spans.get(one).precedes(spans.get(other), shard.handoffs());
+    Span span = spans.get(one);
+    if (refusals[one] == PRECEDES_NONE || span.end > spans.get(other).start) {
+      return false;
+    }
+    boolean precedes = span.precedes(spans.get(other), shard.handoffs());
+    if (!precedes
+        && ++refusals[one] == shard.run().thresholds().cap(REFUSALS_TO_ASK_ALL)
+        && !pastOfAll().reaches(span.timeline, span.end)) {
+      refusals[one] = PRECEDES_NONE;
+    }
+    return precedes;
+  }
+
+  private Cone pastOfAll() {
+    if (past == null) {
+      past = shard.handoffs().cones().create();
+      for (Span each : spans) {
+        past.add(each.timeline, each.start);
+      }
+    }
+    return past;
   }
 
   public boolean exists() {

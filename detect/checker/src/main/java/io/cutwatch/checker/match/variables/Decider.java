@@ -4,6 +4,7 @@ import static io.cutwatch.checker.scratch.Scratch.NULL;
 
 import io.cutwatch.checker.index.Effort;
 import io.cutwatch.checker.index.Timeline;
+import io.cutwatch.checker.match.changes.Change;
 import io.cutwatch.checker.match.elimination.Elimination;
 import io.cutwatch.checker.match.elimination.Elimination.Outcome;
 import io.cutwatch.checker.match.elimination.Finding;
@@ -12,6 +13,7 @@ import io.cutwatch.checker.match.elimination.Shard;
 import io.cutwatch.checker.match.elimination.Share;
 import io.cutwatch.checker.match.elimination.WatchContext;
 import io.cutwatch.checker.match.keys.KeyIndex;
+import io.cutwatch.checker.match.keys.Newcomer;
 import io.cutwatch.checker.match.keys.TrackedIntervals;
 import io.cutwatch.checker.match.keys.TrackedIntervals.Lack;
 import io.cutwatch.checker.match.pattern.Binding;
@@ -48,6 +50,7 @@ final class Decider implements Decisions {
   private final RetryQueues retries;
   private final Elimination elimination;
   private final Outset outset;
+  private final @Nullable Owners owners;
 
   /** A wide cut's proof that the end of a turn has left unfinished, and its pending instance. */
   private @Nullable Finding unfinished;
@@ -75,6 +78,7 @@ final class Decider implements Decisions {
     retries = new RetryQueues(shard);
     elimination = new Elimination(watch);
     this.outset = outset;
+    owners = Owners.of(watch, pattern, index, pendingInstances, retries);
   }
 
   @Override
@@ -89,12 +93,24 @@ final class Decider implements Decisions {
   }
 
   @Override
+  public boolean proposeBriefly(Binding binding) {
+    return owners != null && !outset.isOfAScout() && owners.propose(binding);
+  }
+
+  @Override
+  public void took(Change change) {
+    if (owners != null) {
+      owners.take(change);
+    }
+  }
+
+  @Override
   public boolean propose(Instance instance, Binding binding) {
     effort.spend(INSTANCE_EFFORT);
     if (watch.isDetected(instance) || matchedInCut(instance)) {
       return true;
     }
-    long pendingInstance = pendingInstances.find(instance);
+    long pendingInstance = inFull(pendingInstances.find(idOf(instance, binding)), instance);
     List<TrackedIntervals> parts = partsOf(instance);
     long[] scouted = outset.isOfAScout() ? outset.placesOf(parts) : null;
     for (int i = 0; i < parts.size(); i++) {
@@ -107,6 +123,33 @@ final class Decider implements Decisions {
     retries.renew(pendingInstance);
     decide(instance, binding, pendingInstance, parts);
     return false;
+  }
+
+  private Instance idOf(Instance instance, Binding binding) {
+    return owners == null ? instance : owners.idOf(binding);
+  }
+
+  /** Returns the entry, or the one that replaces it if it was {@link Owners#isBrief brief}. */
+  private long inFull(long entry, Instance instance) {
+    if (owners == null || !owners.isBrief(entry)) {
+      return entry;
+    }
+    List<TrackedIntervals> parts = resume(instance, entry);
+    Binding binding = pendingInstances.binding(entry);
+    pendingInstances.close(entry);
+    return suspend(NULL, instance, binding, parts);
+  }
+
+  private long suspend(
+      long known, Instance instance, Binding binding, List<TrackedIntervals> parts) {
+    long entry = known;
+    if (known == NULL) {
+      entry = pendingInstances.create(idOf(instance, binding), binding, parts.size());
+      // An entry that is used again still has the tries of the instance before.
+      retries.renew(entry);
+    }
+    pendingInstances.suspend(entry, parts);
+    return entry;
   }
 
   /** Its later intervals must not then bring a gap of the wall clock. */
@@ -127,16 +170,23 @@ final class Decider implements Decisions {
         return false;
       }
       effort.spend(INSTANCE_EFFORT);
-      if (pendingInstances.isPending(pendingInstance)) {
+      if (pendingInstances.isPending(pendingInstance)
+          && (owners == null
+              || !owners.isBrief(pendingInstance)
+              || owners.isDue(pendingInstance))) {
         Binding binding = pendingInstances.binding(pendingInstance);
         Instance instance = new Instance(pattern, binding);
         Finding begun = takeUnfinished(pendingInstance);
-        if (!share.owns(instance, binding) || matchedInCut(instance)) {
+        if (!share.owns(instance, binding)
+            || watch.isDetected(instance)
+            || matchedInCut(instance)
+            || (owners != null && LeastBinding.respells(pattern, instance))) {
           pendingInstances.close(pendingInstance);
         } else if (begun != null) {
           goOnProving(instance, binding, pendingInstance, begun);
         } else {
-          decide(instance, binding, pendingInstance, resume(instance, pendingInstance));
+          long entry = inFull(pendingInstance, instance);
+          decide(instance, binding, entry, resume(instance, entry));
         }
       }
     }
@@ -159,7 +209,7 @@ final class Decider implements Decisions {
 
   private void goOnProving(
       Instance instance, Binding binding, long pendingInstance, Finding found) {
-    boolean needed = !watch.isDetected(instance) && !watch.needsNoProof(instance);
+    boolean needed = !watch.needsNoProof(instance);
     if (needed && found.proof().prepare()) {
       unfinished = found;
       beingProved = pendingInstance;
@@ -182,7 +232,8 @@ final class Decider implements Decisions {
     return retries.allQueuedMatch(
         pendingInstance -> {
           effort.spend(INSTANCE_EFFORT);
-          if (pendingInstances.isPending(pendingInstance)) {
+          if (pendingInstances.isPending(pendingInstance)
+              && (owners == null || !owners.isOwned(pendingInstance))) {
             Instance instance = new Instance(pattern, pendingInstances.binding(pendingInstance));
             List<TrackedIntervals> parts = resume(instance, pendingInstance);
             Timeline awaited = elimination.awaited();
@@ -205,8 +256,12 @@ final class Decider implements Decisions {
 
   private List<TrackedIntervals> resume(Instance instance, long pendingInstance) {
     List<TrackedIntervals> parts = partsOf(instance);
+    Newcomer pivot =
+        owners != null && owners.isBrief(pendingInstance) ? owners.pivotOf(pendingInstance) : null;
     for (int i = 0; i < parts.size(); i++) {
-      parts.get(i).moveTo(pendingInstances.place(pendingInstance, i));
+      TrackedIntervals part = parts.get(i);
+      part.moveTo(
+          pivot == null ? pendingInstances.place(pendingInstance, i) : part.lastExcluded(pivot));
     }
     return parts;
   }
@@ -228,7 +283,7 @@ final class Decider implements Decisions {
     Outcome outcome = watch.hasRoom() ? elimination.decide(parts) : Outcome.INTERRUPTED;
     boolean takenOver = outcome == Outcome.UNDECIDED && elimination.diedTooSoon() != null;
     if ((outcome == Outcome.STARVED || takenOver) && parts.size() > 1) {
-      index.lastMiss().starved(instance, index.newcomer().start());
+      index.lastMiss().starved(instance.literals(), index.newcomer().start());
     }
     boolean leftToWatch =
         outcome == Outcome.UNDECIDED && outset.leavesToWatch(elimination.awaited());
@@ -264,13 +319,7 @@ final class Decider implements Decisions {
         }
       }
     }
-    long pendingInstance = known;
-    if (known == NULL) {
-      pendingInstance = pendingInstances.create(instance, binding, parts.size());
-      // An entry that is used again still has the tries of the instance before.
-      retries.renew(pendingInstance);
-    }
-    pendingInstances.suspend(pendingInstance, parts);
+    long pendingInstance = suspend(known, instance, binding, parts);
     if (begun != null) {
       unfinished = begun;
       provedIn = watch.run().version();
@@ -282,7 +331,9 @@ final class Decider implements Decisions {
     if (outcome == Outcome.INTERRUPTED) {
       retries.makeReady(pendingInstance);
     } else if (elimination.starved() instanceof TrackedIntervals part && part.lack() == Lack.FALL) {
-      retries.hang(pendingInstance, part.blockingTrack());
+      if (owners == null || !owners.takeBack(pendingInstance, binding, part.blockingTrack())) {
+        retries.hang(pendingInstance, part.blockingTrack());
+      }
     } else {
       retries.park(pendingInstance);
       retries.wakeAt(pendingInstance, outcome == Outcome.UNDECIDED ? elimination.unseen() : null);
@@ -303,12 +354,18 @@ final class Decider implements Decisions {
 
   @Override
   public void save(Saver out) {
+    if (owners != null) {
+      owners.save(out);
+    }
     pendingInstances.save(out);
     retries.save(out);
   }
 
   @Override
   public void load(Loader in) {
+    if (owners != null) {
+      owners.load(in);
+    }
     pendingInstances.load(in);
     retries.load(in);
   }

@@ -1,6 +1,7 @@
 package io.cutwatch.checker.match.variables;
 
 import io.cutwatch.checker.index.Timeline;
+import io.cutwatch.checker.match.changes.Change;
 import io.cutwatch.checker.match.pattern.Binding;
 import io.cutwatch.checker.match.pattern.Instance;
 import io.cutwatch.checker.match.retention.TrimBounds;
@@ -13,6 +14,14 @@ import org.jspecify.annotations.Nullable;
 public interface Decisions {
   /** Returns whether the instance had been detected already. */
   boolean propose(Instance instance, Binding binding);
+
+  /** Whether it has dealt with a proposal without the instance, which may be costly to make. */
+  default boolean proposeBriefly(Binding binding) {
+    return false;
+  }
+
+  /** The index has taken a rise or a fall. */
+  default void took(Change change) {}
 
   /** Tries the pending instances that are due, and says whether the effort ran out first. */
   boolean retry();

@@ -409,6 +409,7 @@ public final class VariableMatcher implements Matcher {
     leavesAQuorum(rise);
     proposer.countRise(rise.flag());
     long track = screening.raise(rise);
+    decider.took(rise);
     if (index.expectsTurns(rise.flag())) {
       order.countRise(track == NULL);
     }
@@ -421,6 +422,7 @@ public final class VariableMatcher implements Matcher {
 
   private void lower(Change fall) {
     screening.lower(fall, fell);
+    decider.took(fall);
     if (!leavesAQuorum(fall) && proposer.wantsFalls(fall.flag()) && mayComplete(fall)) {
       index.newcomer().arrive(fall);
       proposer.begin(Proposer.Kind.FALL, fall.flag(), fall.key().text(), NULL);
@@ -457,7 +459,8 @@ public final class VariableMatcher implements Matcher {
   }
 
   private boolean propose(Binding binding) {
-    if (quorums.stream().anyMatch(each -> each.stands(binding))) {
+    if (quorums.stream().anyMatch(each -> each.stands(binding))
+        || decider.proposeBriefly(binding)) {
       return false;
     }
     int terms = pattern.atoms().size() + pattern.looseAtoms().size();
