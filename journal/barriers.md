@@ -32,6 +32,16 @@ Counted effort for each change, in one process, with the programs of `BarriersEf
 
 On ten rows, the lagging barrier alone gave 2,781, and the look at the newcomer's own keys 900. The rest is for keeping the waiters' own list short, whose length had gone uncounted.
 
+On three nodes with 600 processes, all on eight cores, one run each. Release 0.5.0 fell 28 to 64 s behind in such runs.
+
+| program | messages a second | p99 of the delay | cores of the three nodes |
+| --- | --- | --- | --- |
+| freezes, for 30 s | 292,000 | 0.04 s | 0.54 |
+| versions, for 60 s | 307,000 | 0.10 s | 0.50 |
+| transactions, for 100 s | 110,000 | 0.03 s | 0.54 |
+
+Replays of the recordings `std`, `queued` and `brokered` count the same effort as before these changes and those for [lagging hops](lagging-hops.md): 4.5, 4.8 and 6.6 a message.
+
 ## What failed
 
 - **Asking about the older of two ends first,** since a search that finds no chain costs most. It changed nothing: the join had not yet chosen the second key.

@@ -18,6 +18,8 @@ Counted effort for each write, in one process, with 20 stores and three keys:
 | 1 s | 2,663, and 4,776 in the next two seconds | 150 |
 | 10 s, of 600 stores | not run | 175 |
 
+On three nodes, beside 290,000 messages a second and all on eight cores, one run of 30 s had a p99 of 0.07 s, and the nodes took 0.67 cores.
+
 ## Not chosen
 
 - **The greatest value so far of each part,** as the first has. It needs entries in order, which is just what fails.
