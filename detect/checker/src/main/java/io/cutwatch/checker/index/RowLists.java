@@ -1,7 +1,6 @@
 package io.cutwatch.checker.index;
 
 import java.util.Arrays;
-import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Where each history's rows of one kind lie in a {@link PageRing}. They are numbered in their
@@ -27,7 +26,7 @@ final class RowLists {
   final PageRing ring;
   private final int width;
   private final long[] empty;
-  private final AtomicLong bytes = new AtomicLong();
+  private long bytes;
 
   /** By timeline, a ring of entries. */
   private long[][] lists = {};
@@ -54,8 +53,12 @@ final class RowLists {
     }
   }
 
-  long bytes() {
-    return bytes.get();
+  synchronized long bytes() {
+    return bytes;
+  }
+
+  private synchronized void countWords(int more) {
+    bytes += (long) Long.BYTES * more;
   }
 
   /** The number of the row after the last. */
@@ -118,7 +121,7 @@ final class RowLists {
       int from = indexOf(Math.max(row, end - had), had);
       System.arraycopy(before, from, list, indexOf(row, capacity), width);
     }
-    bytes.addAndGet((long) Long.BYTES * (list.length - before.length));
+    countWords(list.length - before.length);
     lists[timeline] = list;
     extents[timeline] = end << CAPACITY_BITS | Integer.numberOfTrailingZeros(capacity);
   }
