@@ -18,6 +18,9 @@ final class Past {
   /** An event that is a doubt or, if it has no wall time, a missing one that may be. */
   record Doubt(long history, long time, long wall) {}
 
+  /** Finding the floor takes a look at each history that is wanted. */
+  private static final int WANTED_PER_TURN = 2;
+
   private record Point(long history, long time) {}
 
   private final LongFunction<Moments> histories;
@@ -28,6 +31,11 @@ final class Past {
   private final Queue<Point> unread =
       new PriorityQueue<>(Comparator.comparingLong(Point::time).reversed());
   private long hiddenUpTo;
+
+  /** No earlier point would have its turn. Most of what a process has ever heard is earlier. */
+  private long floor;
+
+  private int turnsToNextFloor;
 
   /**
    * The past has only the points, a Lamport time for each of some histories, until it is told to
@@ -48,10 +56,18 @@ final class Past {
     return readUntil(history -> false);
   }
 
-  /** Reads just enough to tell how much it has of these histories. */
+  /** Reads just enough to tell how much it has of these histories, and of no others. */
   Past readFor(Collection<Long> wanted) {
     Set<Long> unsettled = new HashSet<>(wanted);
-    return readUntil(history -> unsettled.remove(history) && unsettled.isEmpty());
+    return readUntil(
+        history -> {
+          boolean isLast = unsettled.remove(history) && unsettled.isEmpty();
+          if (--turnsToNextFloor <= 0) {
+            floor = unsettled.stream().mapToLong(this::reached).min().orElse(0);
+            turnsToNextFloor = unsettled.size() / WANTED_PER_TURN;
+          }
+          return isLast;
+        });
   }
 
   /**
@@ -74,7 +90,7 @@ final class Past {
     Moments history = histories.apply(point.history);
     Moment moment = history.at(point.time);
     for (int peer = 0; peer < moment.heard.length; peer++) {
-      if (moment.heard[peer] > 0) {
+      if (moment.heard[peer] > 0 && moment.heard[peer] >= floor) {
         raise(history.tape.peers.getLong(peer), moment.heard[peer]);
       }
     }
