@@ -27,7 +27,7 @@ public final class Explainers {
         indexes.keySet().stream()
             .min(
                 Comparator.comparing((Address node) -> Objects.requireNonNull(indexes.get(node)))
-                    .thenComparing(node -> plan.rank(job, node)))
+                    .thenComparing(plan.sparingTheFirst(job)))
             .orElseThrow(() -> new UnavailableException("no node answers"));
     try {
       return question.apply(peers.at(best));

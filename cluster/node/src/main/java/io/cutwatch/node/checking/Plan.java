@@ -6,6 +6,7 @@ import io.cutwatch.node.peers.Job;
 import io.cutwatch.wire.Address;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -108,6 +109,12 @@ public final class Plan {
 
   public List<Address> racers(Job job) {
     return ranking(job).subList(0, seats());
+  }
+
+  /** For work between a checker's steps: the racers first, but the second before the first. */
+  public Comparator<Address> sparingTheFirst(Job job) {
+    return Comparator.comparing((Address node) -> rank(job, node) != 1)
+        .thenComparing(node -> rank(job, node));
   }
 
   /** How many nodes come before this one. */

@@ -51,9 +51,15 @@ public final class Plans {
     return known;
   }
 
-  /** How many nodes come before this one for a job of this run. */
-  public int rank(Run run, Job job) {
-    return of(run).rank(job, self);
+  /**
+   * How many nodes come before this one for the upkeep of a job's run. Detections wait for the
+   * first racer, and for the second if that fails, so the node after them goes first.
+   */
+  public int rankForUpkeep(Run run, Job job) {
+    Plan plan = of(run);
+    int rank = plan.rank(job, self);
+    int third = Math.min(JobPlacement.RACERS, plan.ranking(job).size() - 1);
+    return rank <= third ? third - rank : rank;
   }
 
   /** Whether this node is the first racer of the job. */

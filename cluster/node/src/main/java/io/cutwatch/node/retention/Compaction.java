@@ -130,15 +130,20 @@ final class Compaction {
   }
 
   /**
-   * From a checker that goes by the newest base, and has just these watches. A survey slows it, so
-   * this node's own, which is mostly the first racer, is asked last.
+   * From a checker that goes by the newest base, and has just these watches. Of those that are
+   * behind, only this node's own is asked.
    */
   private @Nullable Needs needsOf(Job job, Map<String, Long> ids) {
+    List<Address> likely =
+        Stream.concat(plans.likelyLenders(job).stream(), Stream.of(peers.self())).toList();
     Stream<Address> level =
-        peers.ask(plans.likelyLenders(job), peer -> peer.index(job)).entrySet().stream()
+        peers.ask(likely, peer -> peer.index(job)).entrySet().stream()
             .filter(answer -> answer.getValue() == Peer.Index.OPEN)
-            .map(Map.Entry::getKey);
-    for (Address node : Stream.concat(level, Stream.of(peers.self())).toList()) {
+            .map(Map.Entry::getKey)
+            .sorted(plans.of(run).sparingTheFirst(job));
+    Stream<Address> own =
+        Stream.of(peers.self()).filter(self -> peers.local().health().checking(job) != null);
+    for (Address node : Stream.concat(level, own).distinct().toList()) {
       Peer.Survey survey;
       try {
         survey = peers.at(node).survey(job, newest.number(), lastWatchId, goneAfterMicros);

@@ -26,8 +26,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What one node does about one run's retention. The run's first checker acts at once, and the other
- * nodes only when it has not. The ledger refuses whichever of two comes second.
+ * What one node does about one run's retention. One node acts at once, and the others only when it
+ * has not. The ledger refuses whichever of two comes second.
  */
 final class RunRetainer {
   private static final System.Logger LOG = System.getLogger(RunRetainer.class.getName());
@@ -61,7 +61,7 @@ final class RunRetainer {
   private final Claims claims;
   private final LastingHoles holes;
 
-  /** Of the time between bases, how much longer it waits than the first checker would. */
+  /** Of the time between bases, how much longer it waits than the first node would. */
   private final double reluctance;
 
   private long trimmedTo;
@@ -116,7 +116,8 @@ final class RunRetainer {
     }
     Job lead = Split.leadOf(run);
     long spacingMicros = spacingMicros(retention);
-    long waitMicros = parts.plans().isFirst(lead) ? 0 : (long) (reluctance * spacingMicros);
+    boolean first = parts.plans().rankForUpkeep(run, lead) == 0;
+    long waitMicros = first ? 0 : (long) (reluctance * spacingMicros);
     Retention dated = ages.bySteadyClock(retention);
     long lastClaimant = claims.lastClaimant(run, dated, nowMicros);
     boolean latecomer = retention.hasLatecomer(run.watches(), lastClaimant);
@@ -125,7 +126,7 @@ final class RunRetainer {
     boolean due = again || (overdueMicros >= 0 && !retention.awaitsTrim());
     if (due && !making && nowMicros >= notBeforeMicros) {
       boolean mayWait = !again && overdueMicros < 1_000 * retention.retainMillis();
-      if (run.watches().isEmpty() || isFreeToMake(lead, mayWait)) {
+      if (run.watches().isEmpty() || isFreeToMake(lead, first, mayWait)) {
         beginBase(run, retention, lastClaimant, nowMicros);
       }
     }
@@ -161,7 +162,7 @@ final class RunRetainer {
     StoredBase oldest = dated.oldest();
     boolean hasDetections =
         expiredBy(run, dated, nowMicros - waitMicros).detections() > oldest.detections();
-    int before = Math.min(MOST_NODES_AWAITED, parts.plans().rank(run, Split.leadOf(run)));
+    int before = Math.min(MOST_NODES_AWAITED, parts.plans().rankForUpkeep(run, Split.leadOf(run)));
     long longer = hasDetections ? before * EVIDENCE_WAIT_MICROS : 0;
     StoredBase expired = expiredBy(run, dated, nowMicros - waitMicros - longer);
     if (takingEvidence || expired.number() <= Math.max(oldest.number(), passedOver)) {
@@ -250,16 +251,17 @@ final class RunRetainer {
   }
 
   /**
-   * Only the few nodes that check the lead job try, since each try reads the history. A backlog
-   * goes first while the disk has room for as much history again.
+   * Each try reads the history, so only the first node and those that check the lead job try. One
+   * with no checker goes by those that keep up. A backlog goes first while the disk has room for as
+   * much history again.
    */
-  private boolean isFreeToMake(Job lead, boolean mayWait) {
+  private boolean isFreeToMake(Job lead, boolean first, boolean mayWait) {
     NodeHealth health = parts.peers().local().health();
     NodeHealth.Checking checking = health.checking(lead);
     if (checking == null) {
-      // The retainer makes no more tries, so what held back its last would be shown for ever.
-      held = Held.NOTHING;
-      return false;
+      // If it makes no more tries, what held back its last would be shown for ever.
+      held = first ? held : Held.NOTHING;
+      return first;
     }
     boolean hasRoom = health.diskFreeBytes() > Headroom.BYTES + health.store().diskBytes();
     return !(mayWait && checking.behind() && hasRoom);

@@ -62,6 +62,16 @@ class JobPlacementTest {
     ranked = plan().ranking(WHOLE);
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, 0", "2, 1 0", "5, 2 1 0 3 4"})
+  void upkeepGoesFirstToTheNodeAfterTheRacers(int nodes, String order) {
+    List<Address> some = ranked.subList(0, nodes);
+
+    assertThat(some)
+        .map(node -> "" + new Plans(node, ledger.view(), () -> some).rankForUpkeep(run(), WHOLE))
+        .containsExactly(order.split(" "));
+  }
+
   @Test
   void twoNodesCheckAHealthyRun() {
     assertThat(checkersAfter(60)).containsExactly(0, 1);
