@@ -14,7 +14,7 @@ import io.cutwatch.history.HistoryDecoder;
 import java.util.Arrays;
 
 /** What one history says of its process up to some Lamport time. */
-final class Moment {
+final class Moment implements HistoryCursor.Receiver {
   /** The latest time heard of each of {@link HistoryBytes#peers}. */
   long[] heard = {};
 
@@ -74,8 +74,8 @@ final class Moment {
       return false;
     }
     if (type == HEARD) {
-      hear(cursor.peer(), record.sentAt());
-      cursor.skipReceives(time, this::hear);
+      heard(cursor.peer(), record.sentAt());
+      cursor.skipReceives(time, this);
     } else if (type == DAMAGE) {
       doubtAt = record.time();
       doubtWall = record.wall();
@@ -97,7 +97,8 @@ final class Moment {
     return true;
   }
 
-  private void hear(int peer, long sentAt) {
+  @Override
+  public void heard(int peer, long sentAt) {
     if (peer >= heard.length) {
       heard = Arrays.copyOf(heard, peer + 1 + peer / 8);
     }

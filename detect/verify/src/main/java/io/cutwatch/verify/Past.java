@@ -1,7 +1,6 @@
 package io.cutwatch.verify;
 
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -21,19 +20,24 @@ final class Past {
   /** Finding the floor takes a look at each history that is wanted. */
   private static final int WANTED_PER_TURN = 2;
 
-  private record Point(long history, long time) {}
+  /** The latest comes first. */
+  private record Point(long history, long time) implements Comparable<Point> {
+    @Override
+    public int compareTo(Point other) {
+      return Long.compare(other.time, time);
+    }
+  }
 
   private final LongFunction<Moments> histories;
   private final Long2LongHashMap reached = new Long2LongHashMap(0);
   private final Map<Long, Doubt> doubts = new HashMap<>();
   private final Map<Long, Long> missingUpTo = new HashMap<>();
   private final Map<Long, Long> untaintedUpTo = new HashMap<>();
-  private final Queue<Point> unread =
-      new PriorityQueue<>(Comparator.comparingLong(Point::time).reversed());
+  private final Queue<Point> unread = new PriorityQueue<>();
   private long hiddenUpTo;
 
   /** No earlier point would have its turn. Most of what a process has ever heard is earlier. */
-  private long floor;
+  private long floor = 1;
 
   private int turnsToNextFloor;
 
@@ -63,7 +67,7 @@ final class Past {
         history -> {
           boolean isLast = unsettled.remove(history) && unsettled.isEmpty();
           if (--turnsToNextFloor <= 0) {
-            floor = unsettled.stream().mapToLong(this::reached).min().orElse(0);
+            floor = Math.max(1, unsettled.stream().mapToLong(this::reached).min().orElse(0));
             turnsToNextFloor = unsettled.size() / WANTED_PER_TURN;
           }
           return isLast;
@@ -90,7 +94,7 @@ final class Past {
     Moments history = histories.apply(point.history);
     Moment moment = history.at(point.time);
     for (int peer = 0; peer < moment.heard.length; peer++) {
-      if (moment.heard[peer] > 0 && moment.heard[peer] >= floor) {
+      if (moment.heard[peer] >= floor) {
         raise(history.tape.peers.getLong(peer), moment.heard[peer]);
       }
     }
