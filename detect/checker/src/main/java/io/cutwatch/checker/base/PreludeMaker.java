@@ -32,8 +32,9 @@ final class PreludeMaker {
 
   private final Base parent;
   private final HistorySource source;
-  private final List<Condition> conditions;
-  private final List<Condition> countedBefore;
+  private final ByProcess conditions;
+  private final ByProcess countedBefore;
+  private final ByProcess recorded;
   private final Prelude.Wanted wanted;
   private final Cut cut;
   private final byte[] buffer = new byte[BUFFER_BYTES];
@@ -54,17 +55,25 @@ final class PreludeMaker {
     this.counts = counts;
     this.parent = parent;
     this.source = source;
-    this.conditions = oneForEachListOfTerms(conditions.stream());
-    countedBefore = oneForEachListOfTerms(conditions.stream().filter(parent::hasCounted));
+    List<Condition> derived = oneForEachListOfTerms(conditions.stream());
+    this.conditions = new ByProcess(derived);
+    countedBefore =
+        new ByProcess(oneForEachListOfTerms(conditions.stream().filter(parent::hasCounted)));
     List<Condition> recorded = conditions.stream().map(FlagsOnly::recorded).toList();
     List<Term> terms =
-        Stream.concat(recorded.stream(), this.conditions.stream())
+        Stream.concat(recorded.stream(), derived.stream())
             .flatMap(each -> each.terms().stream())
             .toList();
     for (Condition condition : recorded) {
       Map<Term, TermKeys> own = keys.computeIfAbsent(condition, first -> new HashMap<>());
       condition.terms().stream().filter(Term::selectsKeys).forEach(t -> own.put(t, new TermKeys()));
     }
+    this.recorded =
+        new ByProcess(
+            recorded.stream()
+                .distinct()
+                .filter(each -> each.terms().stream().anyMatch(Term::selectsKeys))
+                .toList());
     wanted =
         new Prelude.Wanted(
             flagsOf(terms.stream()),
@@ -164,7 +173,7 @@ final class PreludeMaker {
 
   private List<HoldCounter> holdCounters(String process, Tables tables) {
     Set<String> seen = new HashSet<>();
-    return conditions.stream()
+    return conditions.about(process).stream()
         .flatMap(condition -> condition.terms().stream())
         .filter(
             term ->
@@ -191,8 +200,10 @@ final class PreludeMaker {
     Tables(long history, String process) {
       this.history = history;
       whole = new HashSet<>(parent.hasWholeCounts() ? parent.tables(history).keySet() : Set.of());
-      countedBefore.forEach(each -> PartShape.of(each, process).forEach(s -> whole.add(s.text())));
-      for (Condition condition : conditions) {
+      countedBefore
+          .about(process)
+          .forEach(each -> PartShape.of(each, process).forEach(s -> whole.add(s.text())));
+      for (Condition condition : conditions.about(process)) {
         PartShape.of(condition, process).forEach(shape -> shapes.putIfAbsent(shape.text(), shape));
       }
       numbers = new HashMap<>(parent.tables(history));
@@ -246,17 +257,15 @@ final class PreludeMaker {
 
     Omitted(String process, long[] before) {
       changes = before.clone();
-      keys.forEach(
-          (condition, own) -> {
-            for (Map.Entry<Term, TermKeys> term : own.entrySet()) {
-              if (condition.applies(term.getKey(), process)
-                  && !term.getKey().leavesOut(process, roster)) {
-                terms
-                    .computeIfAbsent(FlagKind.of(term.getKey()), flag -> new ArrayList<>())
-                    .add(term);
-              }
-            }
-          });
+      for (Condition condition : recorded.about(process)) {
+        for (Map.Entry<Term, TermKeys> term :
+            Objects.requireNonNull(keys.get(condition)).entrySet()) {
+          if (condition.applies(term.getKey(), process)
+              && !term.getKey().leavesOut(process, roster)) {
+            terms.computeIfAbsent(FlagKind.of(term.getKey()), flag -> new ArrayList<>()).add(term);
+          }
+        }
+      }
     }
 
     BitSet abridged(BitSet before) {
