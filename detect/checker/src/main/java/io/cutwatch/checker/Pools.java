@@ -184,7 +184,7 @@ final class Pools {
   boolean haveAllPassed(Base trimmed) {
     return pools.stream()
         .flatMap(pool -> pool.parts.stream())
-        .allMatch(part -> part.hasPassed(trimmed));
+        .allMatch(part -> part.hasPassed(trimmed, false));
   }
 
   List<Pool> all() {

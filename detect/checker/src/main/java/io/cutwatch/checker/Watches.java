@@ -346,14 +346,16 @@ final class Watches {
    * those that the trim did not wait for.
    */
   List<Assignment> stragglers(Base trimmed) {
-    if (!pools.haveAllPassed(trimmed)) {
+    boolean poolsHave = pools.haveAllPassed(trimmed);
+    if (!poolsHave) {
       closeEmptyPools();
     }
     return watches.values().stream()
         .filter(
             watch ->
                 !trimmed.covers(watch.assignment.arming())
-                    || !watch.shares.stream().allMatch(share -> share.hasPassed(trimmed)))
+                    || !watch.shares.stream()
+                        .allMatch(share -> share.hasPassed(trimmed, poolsHave)))
         .map(watch -> watch.assignment)
         .toList();
   }

@@ -90,7 +90,7 @@ final class Scouting {
   }
 
   private void recallIfTrimmed() {
-    if (scout != null && !scout.checker.hasPassed(shard.run().base())) {
+    if (scout != null && !scout.checker.hasPassed(shard.run().base(), false)) {
       recall();
     }
   }

@@ -359,9 +359,10 @@ public final class WatchChecker {
     matchers.values().forEach(Matcher::rebased);
   }
 
-  /** Whether the watch can go on when the history in the base's cut has been trimmed. */
-  public boolean hasPassed(Base base) {
-    return matchers.values().stream().allMatch(matcher -> matcher.hasPassed(base))
+  /** Whether it can go on once the base's cut is trimmed. {@code poolsHave}: all pools can. */
+  public boolean hasPassed(Base base, boolean poolsHave) {
+    return matchers.values().stream()
+            .allMatch(each -> (poolsHave && each instanceof Member) || each.hasPassed(base))
         && keyCounts.hasPassed(base);
   }
 
