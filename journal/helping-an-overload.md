@@ -1,0 +1,32 @@
+# When more nodes help
+
+## The problem
+
+In an overloaded fleet on separate machines, a third checker stepped in, and then the run was split. The cost rose from 20
+to 31 cores, and the delay still grew. The checkers were waiting for the stores, and each new one was a further reader.
+Yet a share whose two racers had lost half their cores got no help at all, if the run was spread.
+
+The rules asked only whether checkers were behind, and never whether another node could do better.
+
+## Options
+
+| option | outcome |
+| --- | --- |
+| No third checker while both racers are behind | Not enough: work would never move off slow machines |
+| Step in on trial, and back out if it gains nothing | Not built. The trial is a transfer and a catch-up, at the worst moment |
+| Compare the records that each node reads a second | Not built. A node that does not check has no such figure |
+| **Compare the cores that each node has** | Chosen |
+| Drop automatic splits | Not done. They are documented, and a run that mostly matches does gain |
+
+A node has the cores that it uses, and those that are idle and open to it. Equal machines then have equal figures, however
+busy their checkers are. Nodes on one full machine have less than the racers. The JVM's own load would not do: it takes no
+account of the cores that a process is pinned to.
+
+A third checker needs 1.4 times a racer's cores, idle. With a share *m* of matching, two shares are 1 / (1 - *m* / 2) times
+as fast: 1.14 at the old limit of a quarter, and 1.25 at the new one of 40%. Waits for the stores used to count as
+matching, and no longer do.
+
+## What was not shown
+
+`JobPlacementTest` plays these rules on made-up health. They were not measured on slow machines. The factors are reasoned,
+and not tuned. A split that does not catch up is still never called off.
