@@ -56,6 +56,17 @@ The last row would slow the JDK's TLS by a fifth, at pages of 2 KB. The store's 
 The fleet's p99 is in the stage `causes`, which includes a checker that is behind. `spool`, `wire` and `sync` have p99s of about 50, 15 and 15 ms.
 Its finish got slower. Each shipper compiles some 170 methods then, and here 300 share one machine. That is the likely cause, but it was not shown.
 
+## With default settings
+
+The same method, with `--shippers 60`, for 20 s after 30. The later build has other changes too.
+
+| build | tick, ms | cores in all | shippers | stores' threads | p50; p99, ms | finish to verdicts, s | a shipper, MiB |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 0.5.0 | 20 | 3.37, 3.44, 3.23 | 1.69, 1.76, 1.71 | 0.41, 0.42, 0.40 | 34, 34, 35; 87, 53, 47 | 0.30, 0.39, 0.32 | 74 |
+| `376ec154` | 50 | **1.87, 1.73, 1.73** | **0.57, 0.54, 0.54** | 0.18, 0.17, 0.16 | 51, 50, 51; 86, 78, 81 | 0.40, 0.41, 0.36 | 70 |
+
+Of the 1.73 cores, checkers have 0.57, the ledger and HTTP 0.28, and all compilers 0.17. A finish takes about 60 ms longer. A shipper hears of it only at its next tick, which explains some 15 of those.
+
 ## What stands in the way
 
 A fleet's shipper takes 330 us a tick on its thread. A sender that does nothing else took 170 in a prototype, with no TLS. The profile is flat again:
