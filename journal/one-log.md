@@ -4,8 +4,8 @@
 145 ns for each message before it matched anything. Three decoders wrote records in three forms: one for new history, one for blocks, and one for walks through old history.
 A change was then copied twice more on its way to a matcher. None of that work could be handed to another thread or node, since it wrote straight into the index.
 
-**Result.** One encoder writes immutable pages, and the checker only lists and transposes them. The whole checker costs from 1% more to 6% less, which is far from the half that was aimed at.
-The gain is all in the readers: the index itself is up to a fifth dearer, and about 400 lines longer.
+**Result.** One encoder writes immutable pages, and the checker only lists and transposes them. With ample memory the whole checker costs about the same, from 5% more to 10% less, where half was aimed at.
+Readers got cheaper, but the index itself is up to three tenths dearer, and the code is about 380 lines longer. The clear gain is that the same memory reaches further back: [a fleet's checker that is behind](#when-memory-is-short) cost 600 and not 1,129.
 
 Figures are nanoseconds for each message. `big` has 10,030 processes and ticks of 10 ms, so a process has five or six receives in a tick.
 
@@ -38,34 +38,42 @@ A page is about 3,000 words of one task's part of a pass. `Page` and the classes
 
 ## What it gained
 
-This is the CPU of the checker's thread, with all watches and a node's JVM flags. Two JVMs replayed the same recording and took turns of 60 ms, so that both met the same noise, on a machine at a load of 60 to 140.
-Each row is one run. The index is decoding and transposing. The rows for `std` live, `big`, `cells` and the fleet played only the first 30 to 95% of their recordings.
+These are elapsed, with all watches, a node's JVM flags and one thread, on new recordings of seed 5923. The machine did nothing but these replays, eight at a time. The two versions took turns, three times,
+and every replay gave the recorded detections. The index is decoding and transposing, as the median of the three.
 
-| recording | slabs: all; index; shards | pages: all; index; shards |
-| --- | --- | --- |
-| the fleet, in pages of 30 hosts | 1,029; 145; 795 | 978; 156; 728 |
-| `big`, with ticks of 50 ms | 298; 84; 209 | 288; 90; 193 |
-| `big`, the lock watch alone | 237; 136; 88 | 233; 137; 84 |
-| `std` | 185; 69; 106 | 182; 78; 93 |
-| `std`, as a backlog | 171; 50; 114 | 171; 60; 103 |
-| `queued` | 237; 92; 132 | 222; 98; 111 |
-| `brokered` | 339; 84; 235 | 327; 99; 206 |
-| `cells` | 301; 211; 73 | 305; 214; 73 |
+| replay | slabs, as in 0.5.0 | pages | the index: slabs; pages |
+| --- | --- | --- | --- |
+| the fleet | 716; 712; 716 | 692; 691; 656 | 134; 143 |
+| the fleet, in pages of 30 hosts | 1,006; 1,093; 1,078 | 1,153; 1,105; 1,021 | 162; 196 |
+| the fleet, as a backlog on six threads | 311; 310; 320 | 297; 296; 288 | 60; 61 |
+| `big` | 379; 379; 371 | 380; 373; 345 | 134; 143 |
+| `big`, the lock watch alone | 244; 246; 242 | 257; 261; 222 | 133; 144 |
+| `big`, as a backlog on six threads | 125; 126; 130 | 124; 127; 121 | 36; 42 |
+| standard | 297; 296; 311 | 291; 313; 281 | 92; 105 |
+| standard, as a backlog | 256; 240; 253 | 274; 253; 255 | 63; 80 |
+| standard, with a late host | 379; 348; 378 | 387; 380; 361 | 87; 100 |
+| `queued` | 337; 329; 352 | 305; 317; 304 | 116; 124 |
+| `queued`, with the watches added afterwards | 539; 546; 535 | 491; 516; 467 | 129; 134 |
+| `brokered` | 408; 383; 400 | 378; 427; 362 | 96; 110 |
+| `cells` | 319; 331; 337 | 348; 343; 309 | 210; 221 |
 
-The next figures are elapsed, on an otherwise idle machine, with new recordings of seed 4711. The versions took turns, and every replay gave the recorded detections. The pages were still [sorted by one task](#what-lost).
+Only the fleet, live or as a backlog, and `queued` lie outside the slabs' range in all three runs.
 
-| replay | slabs | pages |
-| --- | --- | --- |
-| the fleet | 755; 835; 946 | 725; 836; 876 |
-| the fleet, as a backlog on six threads | 338; 382; 401 | 345; 354; 381 |
-| `big` | 347; 395; 418 | 336; 373; 392 |
-| `big`, the lock watch alone | 221; 255; 269 | 240; 265; 277 |
-| `queued` | 287; 324; 355 | 269; 312; 327 |
-| `queued`, with the watches added afterwards | 448; 519; 523 | 484; 521; 527 |
+### When memory is short
+
+A node grants the fleet's checker 384 MiB, where `replay` gives 512, and a checker that is behind takes several ticks in a step. With that memory and 160 ms in each step, searches kept missing the slabs.
+This is the CPU of the checker's thread over the first 72M messages, in one run of each, side by side on a busy machine. Rows are denser, and they also have an eighth more memory, which the logs of changes had.
+
+| | all | counted effort | read again |
+| --- | --- | --- | --- |
+| slabs | 1,129 | 37.1 | 1,140 MB |
+| pages | 600 | 21.6 | 30 MB |
+
+The cliff has only moved. With 256 MiB, over the first 46M messages, pages took 1,162 and read 770 MB again; slabs took 2,753 and read 4,324 MB. A pass should read no more than the log can hold beside what searches need.
 
 ## What each change gained
 
-These are from sampled stacks of single runs on the busy machine, not all at the same time, so differences under 5 are noise.
+These are from sampled stacks of single runs on a machine at a load of 60 to 140, not all at the same time, so differences under 5 are noise.
 
 | change | recording | before | after |
 | --- | --- | --- | --- |
@@ -79,10 +87,15 @@ These are from sampled stacks of single runs on the busy machine, not all at the
 
 ## What lost
 
+But for the backlog, two JVMs replayed the same recording on the busy machine and took turns of 60 ms, so that both met the same noise. The figures are the CPU of the checker's thread, in single runs.
+
 | tried | result |
 | --- | --- |
 | Pages of bytes, read through `VarHandle`s, with entries of whole bytes | A node inlines only five calls deep, and the handles' own calls then stay calls. With those flags the whole checker took 496 against the slabs' 483. With words it took 399 against 421. `replay` does not set them, and had shown a gain |
 | One task counts and sorts all receives of a pass | No dearer on one thread. On six, a backlog of `big` took 122, 134 and 145 elapsed, against the slabs' 112, 124 and 133. Now each task sorts its own, and the tasks that write the rows merge them |
+| Entries of 32 or 64 bits, which never straddle two words | 194 against 199 on the standard load with ticks of 50 ms, but 305 against 301 on `big` |
+| [The lists of four or eight processes in one array](../measuring/experiments/page-layouts/grouped-lists.patch), to save the load of its length | 339 and 338 against 337 on `cells` |
+| Rows of 24 hearers, and not 48; copying at least 8 receives of a row, and not 16 | 622 against 631, and 613 against 612, on the fleet |
 | Keeping the rare records in the ring | 2,000 flags' names pushed a small checker's only pass out of it |
 
 **A wrong guess.** Half the bytes were expected to mean half the time. But on this machine a load that waits for another takes 150 to 200 ns, and one of many that overlap takes 8.
@@ -90,7 +103,7 @@ A search's turn waits for two such loads in either layout, and the slabs' writes
 
 ## Why the node still repeats 65, and the prototype 26 to 33
 
-With the lock watch on `big`. The product's parts are from stacks of one run. The prototype ran beside the replays on the idle machine, six times.
+With the lock watch on `big`. The product's parts are from stacks of one run. The prototype ran six times on the idle machine, beside replays of an earlier version of the pages, whose index took 134 to 150 there and 137 in this run.
 
 | stage | prototype | product | why it is more |
 | --- | --- | --- | --- |
@@ -101,12 +114,12 @@ With the lock watch on `big`. The product's parts are from stacks of one run. Th
 | hand out changes, and write summaries | | 4 | |
 | **after the encoder** | **26-33** | **65** | |
 
-The lists' cost is for each row, so it falls with a longer tick. Landmarks could be made less often on a node of a spread run, which has fewer questions.
+The lists' cost is for each row, so it falls with a longer tick: on the standard load at 50 ms, all that follows the encoder took 42. Landmarks could be made less often on a node of a spread run, which has fewer questions.
 
 ## What is left
 
-- **Pages on disk do not serve old history yet**, so `Revisit`, `Rereading`, `RereadTask` and `Walk` remain. Encoding again is 59 to 65 of the 484 to 527 that a late watch costs on `queued`, so a disk could save
-  an eighth at most. Every run would pay for writing its pages, and a checker that starts from a snapshot would have none. `Revisit` and `Walk` keep walkers beside the hearers and landmarks of their time, which pages do not have.
+- **Pages on disk do not serve old history yet**, so `Revisit`, `Rereading`, `RereadTask` and `Walk` remain. Encoding again is 70 to 75 of the 467 to 516 that a late watch costs on `queued`, so a disk could save
+  a seventh at most. Every run would pay for writing its pages, and a checker that starts from a snapshot would have none. `Revisit` and `Walk` keep walkers beside the hearers and landmarks of their time, which pages do not have.
   They can go once each shard is a cursor that transposes its own window.
 - **A matcher still sorts its ready changes by time.** A page's list has each process's changes in order, but a key's holders are on many hosts, and which of them are ready changes with each step.
 - **`PiecesByTimeline` stays.** It gives a history one row in a pass, and has a band's peers looked up together.
