@@ -44,6 +44,8 @@ We had guessed that they take 9 core-hours, and that generators and the oracle w
 
 - `NamesakeRunsTest` deleted a run and started a shipper. The store hears of a deletion later than the client, and a shipper that comes between takes the run up, which hides the bug that the test expects.
   That is our reading of one failure in six plays under load. The set-up now waits until another shipper has heard of the deletion.
+- `LostMajorityTest` with five nodes once found that an empty node named a leader, at a load average of 100. No barrier had passed. It had waited for only one of the two survivors to forget the old leader,
+  and an empty node repeats what the other believes. It now waits for both. The failure was not reproduced, so this cause is not proven.
 - Ports: as root, each JVM has a network of its own. No clash was seen.
 
 ## Checks that had been weakened

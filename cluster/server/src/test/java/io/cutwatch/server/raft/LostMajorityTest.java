@@ -26,7 +26,8 @@ class LostMajorityTest extends ClusterFixture {
     for (int node : lost) {
       startEmpty(node);
     }
-    awaitNoLeader(0);
+    // The empty nodes repeat what any of the others still believes of the old leader.
+    IntStream.range(0, nodes / 2).forEach(this::awaitNoLeader);
     cluster.assertStalled(lost);
 
     for (int node = 0; node < nodes / 2; node++) {
