@@ -67,6 +67,9 @@ The same method, with `--shippers 60`, for 20 s after 30. The later build has ot
 
 Of the 1.73 cores, checkers have 0.57, the ledger and HTTP 0.28, and all compilers 0.17. A finish takes about 60 ms longer. A shipper hears of it only at its next tick, which explains some 15 of those.
 
+**Through faults the delay may be worse.** With `--faults nodes` for 60 s, on eight cores that the service shared, one run of `83664426` took 3.9 cores at a p99 of 450 ms and at most 685. One of 0.5.0 took 5.1, at 174 and 359.
+The aim is 250 ms. A run on a crowded machine had 1,660. Every answer was right, and the cause has not been looked for.
+
 ## What stands in the way
 
 A fleet's shipper takes 330 us a tick on its thread. A sender that does nothing else took 170 in a prototype, with no TLS. The profile is flat again:
