@@ -63,6 +63,21 @@ checker keeps up, that node gets no survey, and the racers wait for up to a rete
 | At a trim, a pool is asked once whether it has passed the cut, and not by each member | That was most of a stall of 270 ms in a replay |
 | A base gives each history only the conditions that can be about it | Going through them all took 24 of its 128 ns |
 
+All changes on this page but the pool's were then timed together, with `--retain 30 --warm-up 40 --seconds 40`, three
+runs each in turn. All answers were right. **That showed no gain in cores.**
+
+| | before | after |
+| --- | --- | --- |
+| the nodes' cores | 5.62, 5.00, 4.83 | 5.53, 5.14, 4.42 |
+| of which making bases | 0, 0.03, 0.06 | 0.26, 0.14, 0.19 |
+| HTTP's part of the traffic | 0.082, 0.124, 0.127 | 0.036, 0.052, 0.037 |
+| the ledger's part | 0.001, 0.018, 0.023 | 0.047, 0.029, 0.038 |
+| p99, ms | 1,883, 1,082, 1,497 | 3,120, 1,264, 1,449 |
+| seconds that the machine's cores waited for their host | 171, 104, 47 | 181, 77, 0 |
+
+The machine was disturbed, and the builds did unequal work: the old one made little of a base in the measured time, for
+a reason that was not found. Neither verified any evidence in it. A fair comparison needs runs of several retentions.
+
 ## The ledger
 
 With five voters and 20 detections a second, the ledger's threads take about 0.4 cores, bases included. Their profile is flat, and nearly
