@@ -111,3 +111,8 @@ Parts under 1% are in the rest, so each row is a lower bound.
    163 ms had two such nodes of three.
 
 No machine waited for its disk to speak of.
+
+## After the first steps
+
+The question is the same, now that the path of pages, the index and the nodes' upkeep have changed: does the fleet still
+collapse on nodes of 4 cores, and what is now the largest part? It takes the same cluster.
