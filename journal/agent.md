@@ -14,8 +14,8 @@ peer with no agent must notice nothing, the program must never wait, and a satur
 | The reader's agent queues its events until the offsets' stamps have come | On paper. | A kill loses the queue, so a run with kills could never end `never-held`. |
 | Frames from the first byte | A prototype, [`Framing`](../measuring/experiments/agent-tcp/Framing.java). | It is the cheapest, but it harms. After two writes of 4 bytes, `available()` said 48 and a read of 8 gave 4. A plain peer got 24 bytes for 4. To ask the peer first, a connect would have to wait. |
 | Offsets joined at the reader: a UDP **notice** goes ahead of each write | Built. | It changes no byte, and a loss is only a doubt. But it halves an echo server's throughput. |
-| Notices within a budget, and always after a change of a flag | Built, and landed first. It is what `frames: false` gives. | It costs 13% on one thread and 38% on three. A flag on every request brings back the whole cost, and beyond the budget races are gaps. |
-| **Notices at first, and frames once a connection is busy** | Built. | Chosen. |
+| Notices within a budget, and always after a change of a flag | Built, and landed first. It is the default. | It costs 13% on one thread and 38% on three. A flag on every request brings back the whole cost, and beyond the budget races are gaps. |
+| **Notices at first, and frames once a connection is busy** | Built. | Chosen at first. It is now `frames: true`, and [off by default](#why-frames-are-off). |
 
 ## Measurements
 
@@ -57,6 +57,19 @@ the token, and nothing follows them. The reader then keeps those bytes until mor
 A framed read must behave as a plain one. It asks the kernel for more until the program's buffer is full or the socket is
 dry, which edge-triggered epoll also needs. `available()` reads ahead, but leaves one byte in the kernel, so that a
 selector still wakes. `FramesTest` holds both to the plain stream's answers, however the kernel divides it.
+
+## Why frames are off
+
+A tester, a model that had not written them, harmed a program in three ways within minutes. Each passed with notices alone or with no agent.
+
+| what it did | what happened | cause |
+| --- | --- | --- |
+| Read 12 connections slowly through `BufferedInputStream`, with a heap of 64 MiB | Eight readers ran out of direct memory. | Each `available()` drains the kernel again, into a buffer of up to 8 MiB that never shrinks. |
+| Called `setOOBInline` on another socket while an offer stood | `available()` stayed 0 at the offered offset, and one read in 900 hung there. | Once frames are forbidden, no newer offer tells the reader that the last is withdrawn. A lost datagram should do the same. |
+| Sent urgent data twice | The framed stream broke. | Linux puts the first urgent byte into the stream. |
+
+"Never harms the program" weighs more than 5%, so the default is the design that changes no byte. It misses 5% on an echo
+server, and met it on ZooKeeper. None of the three is mended.
 
 ## Wrong guesses
 

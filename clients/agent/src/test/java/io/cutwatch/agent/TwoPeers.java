@@ -47,6 +47,7 @@ abstract class TwoPeers {
         - {lower: token, entry: program.Peer.drop, key: $1}
         """
                 .formatted(port, port + 1)
+            + (settings.contains("frames:") ? "" : "frames: true\n")
             + settings);
   }
 

@@ -34,7 +34,12 @@ public final class RulesFile {
   /** About 1% of a core. See journal/agent.md. */
   private int noticesPerSecond = 2000;
 
-  private boolean frames = true;
+  /**
+   * Frames cut a busy echo server's loss from 13-38% to 5-7%. They are off since they change the
+   * stream, and can still harm a program. Turn them on where notices cost too much, for a program
+   * that docs/agent.md does not rule out. See journal/agent.md.
+   */
+  private boolean frames;
 
   private RulesFile(String file, YamlEvents events) {
     this.file = file;

@@ -32,7 +32,7 @@ final class Network implements AutoCloseable {
   }
 
   static String address(int host) {
-    return "10.77.0." + (10 + host);
+    return "192.168.77." + (10 + host);
   }
 
   /** Its process is the command's own, and so the one to signal. */
