@@ -18,7 +18,7 @@ Three things had been counted in ticks, and would have become five times slower:
 A store also guessed from the bytes that it had got when a shipper needed an early acknowledgement. The shipper now asks for one.
 
 **Wrong guesses.** `OneBadNodeTest` then failed for two seeds with tiny windows. The first guess was that the slower of two stores must lag the middle one of three, but a network with no jitter failed too. The second was that peers
-confirmed too rarely, but telling them at every sync did not end the stalls. A trace showed a store that stopped reading until its next tick, in worlds whose log holds 256 and 1,024 bytes. With a log of the real size, both seeds pass with no allowance.
+confirmed too rarely, but telling them at every sync did not end the stalls. A trace showed a store that stopped reading until its next tick, in worlds whose log holds 256 and 1,024 bytes. With a log of the real size, both seeds pass with no allowance. A second reader refused that change of the workload, so all 45 seeds are held to the limit as they are drawn, and those two are an open bug.
 
 ## What a tick did
 

@@ -56,7 +56,7 @@ We had guessed that they take 9 core-hours, and that generators and the oracle w
 and that play excuses nothing (`LostHost`). Without the answer the second play fails at seeds 156, 691 and 9000000000121. The last two are those for which the excuse was added.
 
 `OneBadNodeTest` once held 30 seeds, as they are drawn, to 0.8 s more than without the fault. Then it gave them a roomy window, and seed 2 an allowance. The first check is back, and passes since
-a shipper asks for its acknowledgement. Seeds 31 and 41, which came later, take up to 1.1 and 1.3 s more with their logs of 256 and 1,024 bytes. They keep the limit only with a log of the real size.
+a shipper asks for its acknowledgement. Seeds 31 and 41, which came later, take up to 1.1 and 1.3 s more with their logs of 256 and 1,024 bytes. They keep the limit only with a log of the real size, and are an open bug. The other 43 are held to it as they are drawn.
 
 `LeaveFixture` waited for some segment, and then damaged it. The log often had the history too, so the copy had not gone. It now stops the node once a store that is recovered from
 its segments alone serves all of the history, and deletes the log. After each kind of damage it asserts that the disk no longer serves it, so a bad set-up cannot pass for a loss.

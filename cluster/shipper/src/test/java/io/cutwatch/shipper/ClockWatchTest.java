@@ -124,6 +124,24 @@ class ClockWatchTest extends ClockFixture {
   }
 
   @Test
+  void aClockThatWasSetReportsCalmOnceAndNotAtOnce() {
+    Host set = new Host("set", 0).inRun();
+    Host gone = new Host("gone", 0).inRun();
+    pass(10 * SECOND);
+    hosts.remove(gone);
+    pass(10 * SECOND);
+
+    for (int step = 0; step < 2; step++) {
+      set.reports.clear();
+      set.aheadMicros += 2 * SECOND;
+      pass(2 * SECOND);
+      assertThat(set.reports).isNotEmpty().noneMatch(report -> report.account().calm());
+      pass(20 * SECOND);
+      assertThat(set.reports).filteredOn(report -> report.account().calm()).hasSize(1);
+    }
+  }
+
+  @Test
   void theBreachOfARunsOnlyHostEnds() {
     Host set = new Host("set", 0).inRun();
     pass(10 * SECOND);

@@ -48,6 +48,7 @@ final class Saboteur {
             this::slowDisk,
             this::failSyncs,
             this::makeHole,
+            this::killShipper,
             this::restartShipper,
             this::replaceHost,
             this::moveChecking));
@@ -201,13 +202,16 @@ final class Saboteur {
         });
   }
 
+  private void killShipper() {
+    SimulatedHost host = world.pick(world.hosts);
+    host.killShipper();
+    later(host::startShipper);
+  }
+
+  /** As a service manager does, it kills a shipper that takes too long to drain. */
   private void restartShipper() {
     SimulatedHost host = world.pick(world.hosts);
-    if (random.nextBoolean()) {
-      host.drainShipper();
-    } else {
-      host.killShipper();
-    }
+    host.drainShipper();
     later(
         () -> {
           host.killShipper();

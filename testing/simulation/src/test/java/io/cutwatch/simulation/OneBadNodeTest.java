@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A fault that never ends, on one node: the others must carry on without waiting for it. */
 @Tag("slow")
@@ -24,6 +25,9 @@ class OneBadNodeTest {
 
   /** The shipper takes a moment to turn to the third store. */
   private static final long TURNING_MILLIS = 800;
+
+  /** Seeds whose logs hold 256 and 1,024 bytes. */
+  private static final List<Long> STALLED_BY_THEIR_LOGS = List.of(31L, 41L);
 
   static Stream<Named<BiConsumer<World, SimulatedNode>>> faults() {
     return Stream.of(
@@ -46,7 +50,7 @@ class OneBadNodeTest {
     for (long seed = 0; seed < 45; seed++) {
       if (new World(seed, PlantedBug.NONE).ledger.members().size() >= 3) {
         clusters++;
-        assertNoLater(seed, fault, UnaryOperator.identity());
+        assertNoLater(seed, fault, UnaryOperator.identity(), ROOMY_WINDOW_BYTES);
       }
     }
     assertThat(clusters).isPositive();
@@ -60,7 +64,7 @@ class OneBadNodeTest {
   @MethodSource("faults")
   void soTheyDoInCrampedWorldsOnceTheLogHasItsRealSize(BiConsumer<World, SimulatedNode> fault) {
     for (long seed : List.of(69, 80, 110)) {
-      assertNoLater(seed, fault, OneBadNodeTest::withRealLog);
+      assertNoLater(seed, fault, OneBadNodeTest::withRealLog, ROOMY_WINDOW_BYTES);
     }
   }
 
@@ -87,26 +91,31 @@ class OneBadNodeTest {
         assertThat(longestPauseMillis(seed, fault))
             .as("the pause of seed %d, in simulated time", seed)
             .isLessThanOrEqualTo(longestPauseMillis(seed, none) + TURNING_MILLIS);
-        long healthyMillis = millisUntilAllIsReleased(seed, none, OneBadNodeTest::withRealLog, 0);
-        assertThat(millisUntilAllIsReleased(seed, fault, OneBadNodeTest::withRealLog, 0))
-            .as("seed %d, in simulated time", seed)
-            .isLessThanOrEqualTo(healthyMillis + TURNING_MILLIS);
+        assertNoLater(seed, fault, OneBadNodeTest::withRealLog, 0);
       }
     }
   }
 
-  /** With whatever window and log the seed draws. The cramped logs of 31 and 41 set their pace. */
+  /** With whatever window and log the seed draws. */
   @ParameterizedTest
   @MethodSource("faults")
-  void theFirstThirtyWorldsTakeNoLongerAsTheyAreDrawn(BiConsumer<World, SimulatedNode> fault) {
-    for (long seed = 0; seed < 30; seed++) {
-      if (new World(seed, PlantedBug.NONE).ledger.members().size() >= 3) {
-        long healthyMillis =
-            millisUntilAllIsReleased(seed, (world, node) -> {}, UnaryOperator.identity(), 0);
-        assertThat(millisUntilAllIsReleased(seed, fault, UnaryOperator.identity(), 0))
-            .as("seed %d, in simulated time", seed)
-            .isLessThanOrEqualTo(healthyMillis + TURNING_MILLIS);
+  void theWorldsTakeNoLongerAsTheyAreDrawn(BiConsumer<World, SimulatedNode> fault) {
+    for (long seed = 0; seed < 45; seed++) {
+      if (new World(seed, PlantedBug.NONE).ledger.members().size() >= 3
+          && !STALLED_BY_THEIR_LOGS.contains(seed)) {
+        assertNoLater(seed, fault, UnaryOperator.identity(), 0);
       }
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a store whose log is full reads no more until its next tick",
+      withExceptions = AssertionError.class)
+  void aWorldWithATinyLogTakesNoLongerEither() {
+    for (long seed : STALLED_BY_THEIR_LOGS) {
+      faults()
+          .forEach(fault -> assertNoLater(seed, fault.getPayload(), UnaryOperator.identity(), 0));
     }
   }
 
@@ -154,10 +163,13 @@ class OneBadNodeTest {
   }
 
   private static void assertNoLater(
-      long seed, BiConsumer<World, SimulatedNode> fault, UnaryOperator<StoreLimits> limits) {
+      long seed,
+      BiConsumer<World, SimulatedNode> fault,
+      UnaryOperator<StoreLimits> limits,
+      int leastWindowBytes) {
     long healthyMillis =
-        millisUntilAllIsReleased(seed, (world, node) -> {}, limits, ROOMY_WINDOW_BYTES);
-    assertThat(millisUntilAllIsReleased(seed, fault, limits, ROOMY_WINDOW_BYTES))
+        millisUntilAllIsReleased(seed, (world, node) -> {}, limits, leastWindowBytes);
+    assertThat(millisUntilAllIsReleased(seed, fault, limits, leastWindowBytes))
         .as("seed %d, in simulated time", seed)
         .isLessThanOrEqualTo(healthyMillis + TURNING_MILLIS);
   }
