@@ -308,6 +308,7 @@ their file names.
 - [A stamp from outside the run can cost it its verdict](foreign-stamps-cost-a-verdict.md)
 - [Converting a store of format 1 deleted sound records](format-1-log-stops-at-bad-record.md)
 - [Four nodes went on voting after one of five had left](four-voters-after-a-leave.md)
+- [With a retention, a holder that had been freed hid a new one](freed-holder-hides-a-new-one.md)
 - [A disk that had once filled was never trimmed again](full-disk-is-never-trimmed.md)
 - [After a reboot, a voter with a full disk kept the other two waiting](full-disk-voter-blocks-the-healthy-two.md)
 - [Disks that history had filled left no way to delete a run](full-disks-refuse-delete.md)

@@ -1,7 +1,9 @@
 package io.cutwatch.properties;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import io.cutwatch.model.Conclusion;
 import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.Detection;
@@ -94,6 +96,13 @@ class LatecomersTest {
   @EnumSource
   void nothingIsMissedWithoutAGapWhereProcessesComeAndGo(StampKind kind) {
     Seeds.check(150, LatecomersTest::churn, (run, seed) -> gapsOf(run, kind, seed, seed % 4 != 0));
+  }
+
+  /** In these, as many holders of a key are settled as it has, though one of them is new. */
+  @ParameterizedTest
+  @ValueSource(longs = {9_000_000_000_078L, 9_100_000_001_149L})
+  void aHolderThatWasFreedHidesNoNewOne(long seed) {
+    assertThatNoException().isThrownBy(() -> gapsOf(churn(seed), StampKind.DIRECT, seed, true));
   }
 
   /** Each process opens some time before it takes part, and ends when two more have joined. */

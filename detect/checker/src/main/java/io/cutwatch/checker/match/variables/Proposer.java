@@ -87,6 +87,7 @@ final class Proposer {
 
   void forgetSettled() {
     join.forgetSettled();
+    gates.forEach(gate -> gate.join().forgetSettled());
   }
 
   boolean wantsFalls(int fallen) {
