@@ -441,6 +441,7 @@ their file names.
 - [The count of missing copies ignored the ledger](missing-copies-ignore-the-ledger.md)
 - [A run's named hosts have no limit](named-hosts-have-no-limit.md)
 - [A namesake on an abandoned host made a false outage](namesake-on-abandoned-host-false-outage.md)
+- [A checker that started anew reported a combination of namesakes again](namesakes-reported-again-after-a-restart.md)
 - [Two instances over namesakes had the same bindings and cut](namesakes-with-the-same-bindings.md)
 - [A clock that was set left its breach without meeting another](never-held-after-clock-set-apart.md)
 - [A re-arming hid the gaps of the arming before it](never-held-after-rearm-hides-strangers-match.md)

@@ -3,7 +3,6 @@ package io.cutwatch.properties;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import io.cutwatch.model.Conclusion;
 import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.Detection;
@@ -28,6 +27,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Processes join a run with no roster, one after another, while its history is being trimmed. */
 @Tag("slow")

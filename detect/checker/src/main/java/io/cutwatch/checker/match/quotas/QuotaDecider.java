@@ -344,7 +344,7 @@ public final class QuotaDecider implements Decisions {
     CandidateSources sources = done.candidateSources();
     List<Literal> literals = sources.literalsOf(match.chosen());
     // While few processes shared names, each combination of them was an instance.
-    if (!counts && watch.isDetected(new Instance(literals))) {
+    if (!counts && wasReported(new Instance(literals))) {
       watch.markDetected(instance);
       return true;
     }
@@ -376,6 +376,11 @@ public final class QuotaDecider implements Decisions {
       watch.markDetected(instance);
     }
     return true;
+  }
+
+  /** A checker that has started anew may know that only from the ledger. */
+  private boolean wasReported(Instance combination) {
+    return watch.isDetected(combination) || watch.needsNoProof(combination);
   }
 
   private boolean shouldAwaitHistory(List<SeekableIntervals> heads) {
