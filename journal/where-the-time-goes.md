@@ -116,3 +116,44 @@ No machine waited for its disk to speak of.
 
 The question is the same, now that the path of pages, the index and the nodes' upkeep have changed: does the fleet still
 collapse on nodes of 4 cores, and what is now the largest part? It takes the same cluster.
+
+This is **one run**, of `31e63547` with seed 4103. Some machines had older processors than before, and the hosts stole less, so the two
+tables do not compare exactly. The standard load and a second seed were lost to a mistake in the script that started the machines: three
+that had no part in the first run joined it.
+
+| the fleet | cores: nodes + shippers | times the limit | traffic | delay in ms at 50, 90, 99 and 100% | answers |
+| --- | --- | --- | --- | --- | --- |
+| 0.5.0, the better run | 10.2 + 9.5 | 12 | 0.3 to 0.5, in three periods | 14,717; 42,770; 46,006; 47,363, and 74 had not come | unchecked |
+| now | 5.4 + 3.3 | 5 | 0.2 to 0.4, and 0.9 in the last period | 17,354; 43,119; 48,156; 48,942, and 254 had not come | unchecked: stopped after 240 s |
+
+| machines, in cores of their four | computing | in the kernel | stolen | idle | the node's threads that waited for a core |
+| --- | --- | --- | --- | --- | --- |
+| the two racers | 1.5 and 1.8 | 0.8 | 0.0 and 0.1 | 1.7 and 1.2 | 0.8 and 1.3 |
+| the four others | 0.3 to 0.4 | 0.4 to 0.5 | under 0.1 | 3.1 to 3.3 | under 0.1 |
+
+| part, in ns a message | 0.5.0, seed 4104 | now |
+| --- | --- | --- |
+| the store's thread, with the kernel and TLS | 1,928 | 711 |
+| the store's disk threads | 195 | 139 |
+| checkers: the index | 1,326 | 617 |
+| checkers: matching, searches and scratch | 605 | 570 |
+| checkers: the kernel | 401 | 283 |
+| GC | 640 | 189 |
+| JIT | 302 | 189 |
+| the ledger, HTTP and the rest | 1,427 | 918 |
+| **the nodes** | **6,823** | **3,617** |
+| **the shippers** | **6,312** | **2,217** |
+
+### What it says
+
+1. **The fleet takes less than half the CPU, and is as late as before.** The delay was 0.2 s for the first plant, 14 s after 15 s, and 20 s after
+   a minute. In the last 10 s almost no plant came, and the traffic rose to 0.9. That is when the retention first trims. The cause was not traced.
+2. **The stores are no longer the limit.** A node that only stores takes 0.4 cores. The checkers' waits for its thread fell from 0.9 threads to 0.5.
+3. **Two machines are behind while four are idle.** Each racer takes about 2 cores and leaves 1.2 to 1.7 idle, and the other four leave 13 idle between them. No
+   third checker came, and the run was not split. So this is now the tail, and the cure is to spread the work or move it.
+4. **A racer that is behind still waits:** 0.5 threads for the store, 0.2 for a step's slowest task, and 0.1 for its disk. Its index is still its largest part.
+   Reading a backlog as whole pages, and taking the barriers away, are next.
+5. **A shipper takes 0.011 cores, or 0.55 ms a tick,** which is three times the floor. All 75 of a machine tick together, so they queue for its cores. Real hosts would not.
+
+The stores' logs also had dozens of warnings while the shippers connected, and a few later: `Insufficient buffer remaining for AEAD cipher fragment (2)`. Two bytes are an
+alert in the clear, so a shipper may be giving up a slow handshake. That was not traced.
