@@ -58,5 +58,9 @@ and that play excuses nothing (`LostHost`). Without the answer the second play f
 `OneBadNodeTest` once held 30 seeds, as they are drawn, to 0.8 s more than without the fault. Then it gave them a roomy window, and seed 2 an allowance. The first check is back, and passes since
 a shipper asks for its acknowledgement. Seeds 31 and 41, which came later, take up to 1.1 and 1.3 s more with their logs of 256 and 1,024 bytes. They keep the limit only with a log of the real size, and are an open bug. The other 43 are held to it as they are drawn.
 
-`LeaveFixture` waited for some segment, and then damaged it. The log often had the history too, so the copy had not gone. It now stops the node once a store that is recovered from
-its segments alone serves all of the history, and deletes the log. After each kind of damage it asserts that the disk no longer serves it, so a bad set-up cannot pass for a loss.
+`LeaveFixture` waited for some segment, and then damaged it. The log often had the history too, so the copy had not gone. It now asks the running store to file the history and read it back
+(`StoreAccount.verify`), stops the node, deletes the log, and asserts that a store which is recovered from the segments alone serves all of the history. After each kind of damage it asserts that the disk no longer serves it, so a bad set-up cannot pass for a loss.
+
+The first mend restarted the node until its segments had the history, and once ran out of its 30 s. The likely cause, read from the code and not reproduced: a log does not say that its last
+pages are confirmed, and a start files only what peers confirm again within a second. A node that takes longer to hear from them files those pages a minute later. The log keeps them
+meanwhile, so the product loses nothing.

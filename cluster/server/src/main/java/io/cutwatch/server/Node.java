@@ -48,6 +48,7 @@ import io.cutwatch.server.raft.LedgerStatus;
 import io.cutwatch.server.raft.RaftLedger;
 import io.cutwatch.server.raft.admission.RaftLedgerConfig;
 import io.cutwatch.server.rocksdb.DiskTable;
+import io.cutwatch.store.StoreAccount;
 import io.cutwatch.store.StoreConfig;
 import io.cutwatch.wire.Address;
 import java.lang.System.Logger.Level;
@@ -319,6 +320,10 @@ public final class Node implements AutoCloseable {
 
   RaftLedger ledger() {
     return ledger;
+  }
+
+  StoreAccount account() {
+    return store.account();
   }
 
   /**

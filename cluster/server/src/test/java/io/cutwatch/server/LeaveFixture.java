@@ -8,9 +8,9 @@ import io.cutwatch.api.RunFinish;
 import io.cutwatch.api.RunStart;
 import io.cutwatch.api.Status;
 import io.cutwatch.api.StoredHistory;
+import io.cutwatch.model.HistoryIds;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.node.Resources;
-import io.cutwatch.node.waiting.Threads;
 import io.cutwatch.os.Directories;
 import io.cutwatch.probe.Probe;
 import io.cutwatch.server.NodeConfig.Start;
@@ -24,7 +24,6 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
@@ -74,7 +73,6 @@ abstract class LeaveFixture {
     if (disk == Disk.FLIPPED_SEGMENT || disk == Disk.FLIPPED_TRAILER) {
       stopOnceFiled(cluster, 1, confirmed.get(0));
       cluster.stop(0);
-      deleteLogs(store);
     } else {
       cluster.stop(0);
       cluster.stop(1);
@@ -122,32 +120,19 @@ abstract class LeaveFixture {
     return cluster.client.histories(RUN);
   }
 
-  /**
-   * Leaves the node stopped, with all of the history in segments. A start files the pages that are
-   * confirmed again within its first second. Its log may still have them too.
-   */
-  private void stopOnceFiled(TestCluster cluster, int node, StoredHistory history) {
+  /** Leaves the node stopped, with all of the history in segments, and with no log. */
+  private void stopOnceFiled(TestCluster cluster, int node, StoredHistory history)
+      throws IOException, InterruptedException {
+    long id = HistoryIds.parse(history.history());
     eventually(
-        "its segments have the history",
-        () -> {
-          cluster.stop(node);
-          if (isInSegments(cluster.directory(node).resolve("store"), history)) {
-            return true;
-          }
-          restart(cluster, node);
-          Threads.sleep(Duration.ofSeconds(2));
-          return false;
-        });
-  }
-
-  private boolean isInSegments(Path store, StoredHistory history) {
-    try {
-      Path copy = copyOf(store);
-      deleteLogs(copy);
-      return StoppedStore.hasAllOf(copy, RUN, history);
-    } catch (IOException | InterruptedException e) {
-      throw new AssertionError(e);
-    }
+        "it has filed the history and read it back",
+        () -> cluster.account(node).verify(RUN, id, history.length()) == 0);
+    cluster.stop(node);
+    Path store = cluster.directory(node).resolve("store");
+    deleteLogs(store);
+    assertThat(StoppedStore.hasAllOf(copyOf(store), RUN, history))
+        .as("its segments have the history")
+        .isTrue();
   }
 
   private Path copyOf(Path store) throws IOException, InterruptedException {

@@ -20,6 +20,7 @@ import io.cutwatch.probe.spool.SpoolReader;
 import io.cutwatch.server.raft.RaftLedger;
 import io.cutwatch.shipper.Shipper;
 import io.cutwatch.shipper.ShipperConfig;
+import io.cutwatch.store.StoreAccount;
 import io.cutwatch.wire.Address;
 import io.cutwatch.wire.Credential;
 import java.io.IOException;
@@ -133,6 +134,10 @@ public final class TestCluster implements AutoCloseable {
 
   RaftLedger ledger(int node) {
     return Objects.requireNonNull(nodes.get(node)).ledger();
+  }
+
+  StoreAccount account(int node) {
+    return Objects.requireNonNull(nodes.get(node)).account();
   }
 
   /** As some node's ledger has it. */
