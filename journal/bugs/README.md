@@ -477,6 +477,7 @@ their file names.
 - [A term with the wrong number of key parts matched under `NOT`, or passed after a trim](other-parts-under-not-or-trimmed.md)
 - [Another run's watches stop a run's trimming, and no hold was named](other-run-stops-trimming.md)
 - [An outage watch stopped a run that had 5,000 restarts](outage-after-restarts-wedges.md)
+- [A late watch counted an outage from before its process opened](outage-counted-from-before-an-opening.md)
 - [An outage from the start did not say that it overlapped](outage-from-start-lacks-overlap.md)
 - [With only idle hosts left, an outage is late by the run's age](outage-late-by-the-runs-age.md)
 - [A primary's forked child was an outage](outage-recipe-forked-worker-false-alarm.md)
@@ -665,6 +666,7 @@ their file names.
 - [After a kill, each rise walked through the dead process's intervals](while-alive-quadratic-after-kill.md)
 - [One detection of over 15 MiB stopped every watch of its run](wide-detection-stops-all-watches.md)
 - [Wide matches were dropped, or given ends that were too early](wide-match-dropped-between-turns.md)
+- [A wide proof kept bounds for history that had come meanwhile](wide-proof-keeps-needless-bounds.md)
 - [A shipper of the wrong project erased the trace of a deleted spool](wrong-project-shipper-never-held.md)
 - [The loss of a zone during a leave stopped the ledger](zone-lost-during-a-leave.md)
 - [`status` let a zone go that had every copy](zone-status-ignores-missing-copies.md)

@@ -38,6 +38,7 @@ public final class Proof {
 
   private static final int CLOCKS_AT_ONCE = 32;
 
+  private final RunIndex run;
   private final Effort effort;
   private final Thresholds thresholds;
   private final Cones cones;
@@ -53,7 +54,10 @@ public final class Proof {
   private final Map<Timeline, CutMember> firstToEnd = new LinkedHashMap<>();
 
   /** Only for a cut that has full clocks, and more of them than there are cones to keep. */
-  private final @Nullable ClockSweep sweep;
+  private @Nullable ClockSweep sweep;
+
+  /** Whether the past of a start may have lacked history when the clocks were begun. */
+  private boolean begunEarly;
 
   /** Null if the effort ran out while it numbered the heads. That work is kept for the next try. */
   public static @Nullable Proof begin(
@@ -68,14 +72,23 @@ public final class Proof {
     entries = shard.handoffs().clockEntries();
     patience = shard.handoffs().patience();
     effort = shard.effort();
-    thresholds = shard.run().thresholds();
+    run = shard.run();
+    thresholds = run.thresholds();
+    begunEarly = !hasWholePast();
     for (CutMember member : members) {
       firstToEnd.merge(
           member.timeline(), member, (one, other) -> other.until() < one.until() ? other : one);
     }
     boolean wide = isWide() && members.size() <= MAX_FULL_CLOCKS;
     boolean read = members.stream().allMatch(member -> member.unread() == 0);
-    sweep = wide && read && firstToEnd.size() == members.size() ? startSweep(shard.run()) : null;
+    if (wide && read && firstToEnd.size() == members.size()) {
+      members.forEach(member -> axes.add(member.label()));
+      sweep = startSweep();
+    }
+  }
+
+  private boolean hasWholePast() {
+    return members.stream().allMatch(member -> member.start() <= run.wholeThrough());
   }
 
   /** Whether it has more starts than there are cones to keep. Its clocks may then take turns. */
@@ -84,11 +97,10 @@ public final class Proof {
   }
 
   /** A tainted start has only bounds, and with vector stamps its own history has its clock. */
-  private ClockSweep startSweep(RunIndex run) {
+  private ClockSweep startSweep() {
     var begun = new ClockSweep(run, effort, members.stream().map(CutMember::timeline).toList());
     for (int i = 0; i < members.size(); i++) {
       CutMember member = members.get(i);
-      axes.add(member.label());
       if (member.timeline().isDirect() && !member.isTainted()) {
         begun.addStart(i, member.start());
       }
@@ -127,11 +139,23 @@ public final class Proof {
   public boolean prepare() {
     while (hasClocksLeft()) {
       addClocks();
+      redoNeedlessBounds();
       if (effort.exhausted()) {
         return hasClocksLeft();
       }
     }
     return false;
+  }
+
+  /** The history for want of which a clock is a bound may have come between two turns. */
+  private void redoNeedlessBounds() {
+    if (begunEarly && !hasClocksLeft() && hasWholePast()) {
+      begunEarly = false;
+      if (cut.stream().anyMatch(CutEntry::clockIsBound)) {
+        cut.clear();
+        sweep = sweep == null ? null : startSweep();
+      }
+    }
   }
 
   /**

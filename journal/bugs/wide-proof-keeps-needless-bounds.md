@@ -1,0 +1,14 @@
+# A wide proof kept bounds for history that had come meanwhile
+
+Found by `WideCutsTest.withNothingLost`, at seed 79, once it drew short turns.
+
+**How it showed.** A detection had clocks that were marked as bounds, though the checker had read every byte. They were true, but not exact.
+
+**Cause.** The sweep for the clocks began while some history was late, and noted it as missing. The history came before the sweep's last turn.
+
+**Fix.** If the past of the starts has become whole by the end of a proof that has bounds, its clocks are worked out once more (`Proof`). It waits for nothing, so no match is held up by late history.
+
+**Tests.** That seed failed before, and passes now.
+
+**A test that asked too much.** Short turns also failed `ManyNamesakesTest`, at seed 15000000000171. It required a checker that starts at the bases to report the same combination of namesakes as one that ran through.
+[Past 64 combinations](many-namesakes-are-reported-once.md), a sweep reports the first that it finds. Another combination is now judged by the oracle. The same one must still have the same cut.
