@@ -9,6 +9,3 @@ Found by `WideCutsTest.withNothingLost`, at seed 79, once it drew short turns.
 **Fix.** If the past of the starts has become whole by the end of a proof that has bounds, its clocks are worked out once more (`Proof`). It waits for nothing, so no match is held up by late history.
 
 **Tests.** That seed failed before, and passes now.
-
-**A test that asked too much.** Short turns also failed `ManyNamesakesTest`, at seed 15000000000171. It required a checker that starts at the bases to report the same combination of namesakes as one that ran through.
-[Past 64 combinations](many-namesakes-are-reported-once.md), a sweep reports the first that it finds. Another combination is now judged by the oracle. The same one must still have the same cut.

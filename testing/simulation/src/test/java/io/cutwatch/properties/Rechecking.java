@@ -12,7 +12,7 @@ import java.util.Set;
 record Rechecking(
     Set<List<String>> committed,
     Findings ledger,
-    Map<List<String>, Detection> found,
+    Map<List<String>, List<List<Long>>> found,
     Map<String, Conclusion> conclusions)
     implements Findings {
   @Override
@@ -37,16 +37,12 @@ record Rechecking(
 
   @Override
   public void detected(String watch, Detection detection) {
-    found.putIfAbsent(List.of(watch, detection.instance()), detection);
+    found.putIfAbsent(List.of(watch, detection.instance()), intervalsOf(detection));
   }
 
   @Override
   public void concluded(Conclusion conclusion) {
     conclusions.put(conclusion.watch(), conclusion);
-  }
-
-  static List<String> historiesOf(Detection detection) {
-    return detection.cut().stream().map(entry -> entry.history()).toList();
   }
 
   /** The number and the start of each interval. */

@@ -285,7 +285,11 @@ final class TrimmingHost implements Findings {
     if (hasManyNamesakes) {
       fresh.found().keySet().retainAll(cuts.keySet());
     }
-    fresh.found().forEach(this::assertThatItAgrees);
+    fresh
+        .found()
+        .forEach(
+            (instance, cut) ->
+                assertThat(cuts.get(instance)).as("the cut of %s", instance).isEqualTo(cut));
     fresh
         .conclusions()
         .forEach(
@@ -294,19 +298,6 @@ final class TrimmingHost implements Findings {
               assertThat(gaps(ours)).as("the gaps of %s", watch).isEqualTo(gaps(theirs));
               assertThat(held(ours)).as("the terms of %s", watch).isEqualTo(held(theirs));
             });
-  }
-
-  /** Of many namesakes, any combination that matches may be reported. It is judged like ours. */
-  private void assertThatItAgrees(List<String> instance, Detection theirs) {
-    if (hasManyNamesakes
-        && !Rechecking.historiesOf(theirs).equals(Rechecking.historiesOf(reports.get(instance)))) {
-      assertThat(theirs.bindings()).isEqualTo(reports.get(instance).bindings());
-      detections.accept(theirs);
-    } else {
-      assertThat(cuts.get(instance))
-          .as("the cut of %s", instance)
-          .isEqualTo(Rechecking.intervalsOf(theirs));
-    }
   }
 
   /**
