@@ -87,3 +87,15 @@ A fleet's shipper takes 330 us a tick on its thread. A sender that does nothing 
 Beside that thread, the fleet's shippers' compilers took 0.4 cores in the first minute. Under `soak`, each also polls for its parent, which took 0.1.
 
 Sending a page to one store, which forwards it, would save a shipper at most 12% by this table, and adds a way to fail. It was not built. On the stores of a fleet, telling peers of pages, asking for them and serving them are about a fifth of the thread.
+
+## Through faults, on idle cores
+
+`soak --transport memory --shippers 60 --faults nodes --pairs 0 --warm-up 20 --seconds 45 --seed 6217`, three runs of each in turn on a machine of 32 cores that ran
+nothing else. Each run had six faults, and every answer was right. The newer build has all the changes since 0.5.0, the longer tick included.
+
+| build | cores | p50, ms | p99, ms | the longest, ms |
+| --- | --- | --- | --- | --- |
+| 0.5.0 | 5.65; 5.64; 5.64 | 26; 25; 24 | 138; 118; 112 | 319; 236; 241 |
+| `b652bca2` | 4.18; 4.38; 4.22 | 50; 50; 52 | 144; 179; 156 | 274; 259; 341 |
+
+So the p99 of 450 ms that one run on crowded cores gave did not come back. The delay is within its target of 250 ms, and the CPU is twice its target of 2 cores.

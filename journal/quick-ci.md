@@ -18,13 +18,14 @@ It reported 5,695 tests in 530 classes. A real run of the queue had the same num
 
 ## Runs
 
-All on one machine of 32 cores, whose other work kept the load average between 40 and 130.
+All on one machine of 32 cores. Unless a row says otherwise, other work kept its load average between 40 and 130.
 
 | run | took | CPU, in core-minutes |
 | --- | --- | --- |
 | `.ci/run` at `e1ee60d8`, with no recorded costs and the seeded tests one after another | 33:45. The build ended at 0:57, and the last test that is not seeded at 20:10 | 446: properties 159, simulation 120, the other tests and the scripts 162 |
 | All but the seeded tests at `e5083b00`, with recorded costs | 16:16 | 183 |
 | `.ci/run` at `4ff3d58b`, on a machine that was idle for its first ten minutes. Six of 6,288 tests failed | 17:53. The build ended at 0:55, and the last test that is not seeded at 12:17 | 477: properties 181, simulation 105 |
+| `.ci/run` at `b652bca2`, on the idle machine. All passed | 16:24 | 475 |
 | `testing/run` at `59c7cad6`, on five cores | 16:31 | 37, and its jobs held cores for 64 |
 | `testing/run --changed`, after an edit in `store`, on five cores | 1:39, for 114 of the 340 classes that it can reach | 4 |
 
