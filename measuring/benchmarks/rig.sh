@@ -6,10 +6,21 @@ mvn -B -q -pl measuring/benchmarks -am test-compile \
 classpath="measuring/benchmarks/target/classes:$(cat measuring/benchmarks/target/benchmarks.classpath)"
 export classpath
 
-# replay RECORDING PACE THREADS MIB WATCH_PATTERN
+# Prints the JVM flags that the launcher gives a node, by having it start a java that only echoes.
+node_flags() {
+  local home
+  home=$(mktemp -d)
+  mkdir "$home/bin"
+  ln -s "$(type -P echo)" "$home/bin/java"
+  JAVA_HOME=$home command/cli/src/dist/bin/cutwatch node | tr ' ' '\n' | grep '^-X'
+  rm -r "$home"
+}
+
+# replay RECORDING PACE THREADS MIB WATCH_PATTERN: in a JVM like a node's.
 replay() {
-  java "-Xmx$((3 * $4))m" "-Xms$((3 * $4))m" -Xmn128m -XX:+UseSerialGC -XX:+UseTransparentHugePages \
-    -XX:+AlwaysPreTouch -cp "$classpath" io.cutwatch.benchmarks.checker.ReplayRun "$@"
+  local flags
+  mapfile -t flags < <(node_flags)
+  java "${flags[@]}" -XX:-ExplicitGCInvokesConcurrent -cp "$classpath" io.cutwatch.benchmarks.checker.ReplayRun "$@"
 }
 
 # start_cluster NODES: in $work, which goes when the script ends.

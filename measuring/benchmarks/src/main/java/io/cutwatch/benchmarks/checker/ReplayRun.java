@@ -1,5 +1,6 @@
 package io.cutwatch.benchmarks.checker;
 
+import com.sun.management.ThreadMXBean;
 import io.cutwatch.checker.Checker;
 import io.cutwatch.checker.Findings;
 import io.cutwatch.checker.base.Base;
@@ -14,6 +15,7 @@ import io.cutwatch.node.snapshots.DiskPageFile;
 import io.cutwatch.os.Daemons;
 import io.cutwatch.os.Directories;
 import java.io.IOException;
+import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -22,7 +24,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.Executors;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -30,21 +31,17 @@ import org.HdrHistogram.Histogram;
 import org.agrona.collections.Long2LongHashMap;
 
 /**
- * Times one checker on a recorded run, and checks its answers. Arguments: the directory; {@code
- * live} (page by page), {@code scattered} (each page in parts, as from many hosts), {@code backlog}
- * (all at once), {@code afterwards} (the same, and the watches only then) or {@code late-N} (one
- * process in N ships nothing in the middle half of the run); threads; memory in MiB; and a pattern
- * for the names of the watches to check.
+ * Times one checker on a recorded run, and checks its answers. Arguments: the directory; the {@link
+ * Pace}; threads; memory in MiB, or {@code node} for what a node would grant; and a pattern for the
+ * names of the watches to check.
  */
 public final class ReplayRun implements Findings {
-  private static final int SCATTERED_HOSTS = 30;
-
   private final Recording recording;
   private final Pattern watches;
   private final List<ByteBuffer> histories = new ArrayList<>();
   private final Long2LongHashMap places = new Long2LongHashMap(-1);
   private final List<String> found = new ArrayList<>();
-  private final Histogram shipmentMicros = new Histogram(2);
+  private final Histogram tickMicros = new Histogram(2);
   private int concluded;
   private long stepNanos;
 
@@ -52,6 +49,8 @@ public final class ReplayRun implements Findings {
 
   /** The CPU time that making the pages took, which is no part of checking. */
   private long pagingNanos;
+
+  private final long threadNanosBefore;
 
   private ReplayRun(Path directory, Pattern watches) throws IOException, ClassNotFoundException {
     this.watches = watches;
@@ -62,27 +61,22 @@ public final class ReplayRun implements Findings {
         histories.add(file.map(FileChannel.MapMode.READ_ONLY, 0, file.size()).load());
       }
     }
+    threadNanosBefore = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
   }
 
   public static void main(String[] args) throws IOException, ClassNotFoundException {
     ReplayRun replay = new ReplayRun(Path.of(args[0]), Pattern.compile(args[4]));
     var pool = Executors.newCachedThreadPool(Daemons.named("tasks"));
-    int hosts =
-        Map.of("backlog", 0, "afterwards", 0, "scattered", SCATTERED_HOSTS)
-            .getOrDefault(args[1], 1);
-    Urgency urgency = hosts > 0 ? Urgency.FIRST : Urgency.BEHIND;
+    Pace pace = Pace.named(args[1], replay.recording);
+    Urgency urgency = pace.hosts() > 0 ? Urgency.FIRST : Urgency.BEHIND;
     var runner = new ThreadedRunner(pool, Integer.parseInt(args[2]), () -> urgency, replay.stages);
-    long memoryBytes = Long.parseLong(args[3]) << 20;
+    long memoryBytes = args[3].equals("node") ? replay.nodesGrant() : Long.parseLong(args[3]) << 20;
     Path scratch = Files.createTempDirectory("cutwatch-replay");
     long before = cpuNanos();
     try (DiskPageFile file = new DiskPageFile(scratch)) {
       var resources = new Checker.Resources(replay::read, file, memoryBytes, runner);
       Checker checker = Checker.at(Base.START, resources, replay);
-      replay.play(
-          checker,
-          hosts,
-          args[1].equals("afterwards"),
-          args[1].startsWith("late-") ? Integer.parseInt(args[1].substring(5)) : 0);
+      replay.play(checker, pace);
       replay.print(
           checker,
           cpuNanos() - before - replay.pagingNanos,
@@ -93,6 +87,14 @@ public final class ReplayRun implements Findings {
     }
   }
 
+  /** As a node's {@code CacheWeight} and {@code MemoryAccount} give a run that is alone there. */
+  private long nodesGrant() {
+    long micros = recording.lengths().size() * recording.shipmentMicros();
+    long busy = Math.min(recording.processes(), recording.messages() * 1_000_000 / micros / 3_000);
+    long weight = Math.max(600, Math.max(busy, recording.processes() / 4));
+    return Math.min(Runtime.getRuntime().maxMemory() / 2, weight * (640 << 10));
+  }
+
   private ByteBuffer bytesOf(long history) {
     return histories.get((int) places.get(history));
   }
@@ -101,16 +103,18 @@ public final class ReplayRun implements Findings {
     bytesOf(history).get((int) offset, into, 0, length);
   }
 
-  private void play(Checker checker, int hosts, boolean afterwards, int oneLateIn) {
+  private void play(Checker checker, Pace pace) {
+    int oneLateIn = pace.oneLateIn();
     List<String> roster = recording.roster();
     checker.factsChanged(new RunFacts(1, roster, false, List.of(), List.of(), List.of()));
     Runnable addWatches = () -> recording.watchesNamed(watches).forEach(checker::addWatch);
-    if (!afterwards) {
+    if (!pace.watchesAfterwards()) {
       addWatches.run();
     }
     List<int[]> shipments = oneLateIn == 0 ? recording.lengths() : withLateHost(oneLateIn);
-    for (int i = 0; i < shipments.size(); i++) {
-      int[] before = i == 0 ? new int[0] : shipments.get(i - 1);
+    int stride = pace.shipmentsPerTick();
+    for (int i = stride - 1; i < shipments.size(); i += stride) {
+      int[] before = i < stride ? new int[0] : shipments.get(i - stride);
       if (oneLateIn > 0 && i == 3 * shipments.size() / 4) {
         before = recording.lengths().get(i - 1);
         System.out.printf(
@@ -120,10 +124,7 @@ public final class ReplayRun implements Findings {
           checker.historyGrew(recording.histories().get(place).id(), before[place], 0);
         }
       }
-      for (int host = 0; host < hosts; host++) {
-        Pieces page = page(before, shipments.get(i), host, hosts);
-        work(checker, () -> checker.offer(page), i + (double) host / hosts);
-      }
+      playTick(checker, pace, before, shipments.get(i), i);
     }
     Runnable tellAll =
         () -> places.forEachLong((id, place) -> checker.historyGrew(id, bytesOf(id).limit(), 0));
@@ -135,6 +136,22 @@ public final class ReplayRun implements Findings {
             .toList();
     var finished = new RunFacts(2, roster, true, List.of(), listed, List.of());
     work(checker, () -> checker.factsChanged(finished), shipments.size() + 1);
+  }
+
+  private void playTick(Checker checker, Pace pace, int[] before, int[] after, int shipment) {
+    long nanosBefore = stepNanos;
+    for (int batch = 0; batch < pace.batches(); batch++) {
+      List<Pieces> pages = new ArrayList<>();
+      for (int host = batch; host < pace.hosts(); host += pace.batches()) {
+        pages.add(page(before, after, host, pace.hosts()));
+      }
+      work(
+          checker, () -> pages.forEach(checker::offer), shipment + (double) batch / pace.batches());
+    }
+    // The first half has the compiler's work in it.
+    if (2 * shipment > recording.lengths().size()) {
+      tickMicros.recordValue((stepNanos - nanosBefore) / 1000);
+    }
   }
 
   private List<int[]> withLateHost(int oneLateIn) {
@@ -183,32 +200,40 @@ public final class ReplayRun implements Findings {
       Thread.onSpinWait();
     }
     stepNanos += System.nanoTime() - began;
-    // The first half has the compiler's work in it.
-    if (2 * shipment > recording.lengths().size() && shipment < recording.lengths().size() - 1) {
-      shipmentMicros.recordValue((System.nanoTime() - began) / 1000);
-    }
   }
 
   private void print(Checker checker, long cpuNanos, long scratchBytes) {
+    long collectorMillis =
+        ManagementFactory.getGarbageCollectorMXBeans().stream()
+            .mapToLong(GarbageCollectorMXBean::getCollectionTime)
+            .sum();
     System.gc();
     long heap = ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
     double messages = recording.messages();
     System.out.printf(
         "%.1fM messages, %d detections: %.0f ns of CPU and %.0f ns elapsed a message, effort %.1f;"
-            + " a shipment takes %.2f ms, p99 %.1f, at most %.0f; %d MB read again;"
+            + " a tick takes %.2f ms, p99 %.1f, at most %.0f; %d MB read again;"
             + " heap %d MiB, scratch %d MiB%n",
         messages / 1e6,
         found.size(),
         cpuNanos / messages,
         stepNanos / messages,
         checker.effort() / messages,
-        shipmentMicros.getMean() / 1e3,
-        shipmentMicros.getValueAtPercentile(99) / 1e3,
-        shipmentMicros.getMaxValue() / 1e3,
+        tickMicros.getMean() / 1e3,
+        tickMicros.getValueAtPercentile(99) / 1e3,
+        tickMicros.getMaxValue() / 1e3,
         checker.bytesReadAgain() / 1_000_000,
         heap >> 20,
         scratchBytes >> 20);
     System.out.println("ns elapsed a message: " + stages.describe(stepNanos, messages));
+    var thread = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    System.out.printf(
+        "the checker's own thread: %.0f ns of CPU and %.0f bytes a message, %.0f ns paused for the"
+            + " collector; %d turns%n",
+        (thread.getCurrentThreadCpuTime() - threadNanosBefore - pagingNanos) / messages,
+        thread.getCurrentThreadAllocatedBytes() / messages,
+        collectorMillis * 1e6 / messages,
+        checker.turnsTaken());
   }
 
   /** Of the whole JVM, so that the collector and the compiler count. */
