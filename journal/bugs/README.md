@@ -570,6 +570,7 @@ their file names.
 - [`run` waited for ever on a spool that it could not read](run-waits-for-an-unreadable-spool.md)
 - [An observer that ran through a restore mixed two histories](running-observer-mixes-two-histories.md)
 - [A shipper with an empty spool vouched for another of the same name](same-host-name-vouches-for-unshipped-history.md)
+- [A checker of six nodes stands still for seconds, and the fleet never catches up](searches-wait-for-other-nodes.md)
 - [Once a name had had a second copy, its restarts stopped trimming, or left a gap](second-copy-stops-trimming.md)
 - [A second hold late in a life hid an overlap](second-hold-never-held.md)
 - [Restoring one backup twice gave a false `never-held`](second-restore-never-held.md)

@@ -43,6 +43,8 @@ final class FollowedStore extends DialledLink {
   /** The confirmed bytes that it says it has. */
   final Offers offers = new Offers();
 
+  final RangeQueue ranges;
+
   private final Store store;
   private final Set<Stream> ahead = new LinkedHashSet<>();
   private final Map<Long, Question> questions = new LinkedHashMap<>();
@@ -54,6 +56,7 @@ final class FollowedStore extends DialledLink {
   FollowedStore(Store store, Link.Dialer dialer, Address address) {
     super(dialer, address);
     this.store = store;
+    ranges = new RangeQueue(store, this);
   }
 
   void follow(Message.Follow follow) {

@@ -1,14 +1,13 @@
 package io.cutwatch.store;
 
-import io.cutwatch.store.partitions.Partition;
+import io.cutwatch.store.mirror.Mirror;
 import io.cutwatch.store.partitions.RunStorage;
-import io.cutwatch.wire.Placement;
-import java.io.UncheckedIOException;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,8 +17,8 @@ import org.jspecify.annotations.Nullable;
 public final class Prefetches {
   private record Key(String run, long history, long offset, int length) {}
 
-  /** This leaves a peer room for the reads that wait. */
-  public static final int MAX_OPEN = FollowerSession.MAX_OPEN_FETCHES / 2;
+  /** A read that was not announced may wait behind so much. */
+  public static final int MAX_OPEN_BYTES = 4 << 20;
 
   private static final int MAX_QUEUED = 1 << 16;
 
@@ -31,6 +30,8 @@ public final class Prefetches {
   /** A fetch that has ended has left its bytes in the mirror's cache. */
   private final Map<Key, CompletableFuture<byte[]>> open = new ConcurrentHashMap<>();
 
+  private final AtomicLong openBytes = new AtomicLong();
+
   public Prefetches(Store store) {
     this.store = store;
   }
@@ -38,7 +39,7 @@ public final class Prefetches {
   /** Does nothing if the bytes are here. If too many fetches are open, this one queues. */
   public void start(String run, long history, long offset, int length) {
     var key = new Key(run, history, offset, length);
-    if (isHere(key)) {
+    if (mirrorThatLacks(key) == null) {
       return;
     }
     synchronized (queued) {
@@ -62,13 +63,20 @@ public final class Prefetches {
 
   @SuppressWarnings("FutureReturnValueIgnored") // The read meets any failure.
   private void startQueued() {
-    for (var each = queued.iterator(); each.hasNext() && open.size() < MAX_OPEN; ) {
+    for (var each = queued.iterator(); each.hasNext() && openBytes.get() < MAX_OPEN_BYTES; ) {
       Key key = each.next();
       each.remove();
-      CompletableFuture<byte[]> fetched = isHere(key) ? null : join(key);
-      if (fetched != null) {
+      Mirror mirror = open.containsKey(key) ? null : mirrorThatLacks(key);
+      CompletableFuture<byte[]> fetched = mirror == null ? null : join(key);
+      if (mirror != null && fetched != null) {
+        int bytes = Math.max(key.length, mirror.readAheadBytes());
         open.put(key, fetched);
-        fetched.whenComplete((bytes, failure) -> open.remove(key, fetched));
+        openBytes.addAndGet(bytes);
+        fetched.whenComplete(
+            (result, failure) -> {
+              open.remove(key);
+              openBytes.addAndGet(-bytes);
+            });
       }
     }
   }
@@ -78,22 +86,8 @@ public final class Prefetches {
     return started != null ? started : store.fetch(key.run, key.history, key.offset, key.length);
   }
 
-  private boolean isHere(Key key) {
-    return isHere(key.run, key.history, key.offset, key.length);
-  }
-
-  private boolean isHere(String run, long history, long offset, int length) {
-    RunStorage storage = store.catalog.run(run);
-    Partition partition =
-        storage == null ? null : storage.partitions.get(Placement.groupOf(history));
-    if (partition != null && partition.coverage.firstMissing(history, offset) >= offset + length) {
-      return true;
-    }
-    try {
-      store.read(run, history, offset, new byte[length], length);
-      return true;
-    } catch (UncheckedIOException notHere) {
-      return false;
-    }
+  private @Nullable Mirror mirrorThatLacks(Key key) {
+    RunStorage run = store.catalog.run(key.run);
+    return run == null || run.has(key.history, key.offset, key.length) ? null : run.mirror;
   }
 }

@@ -5,16 +5,14 @@ import io.cutwatch.store.mirror.Mirror;
 import io.cutwatch.store.partitions.Partition;
 import io.cutwatch.wire.Address;
 import io.cutwatch.wire.Message;
-import io.cutwatch.wire.Page;
-import io.cutwatch.wire.PageCursor;
 import java.io.IOException;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One read of a mirrored run whose bytes are not on this node. It asks the stores that should have
@@ -22,7 +20,9 @@ import java.util.stream.Collectors;
  */
 final class RemoteRead {
   private static final long HEDGE_MILLIS = 50;
-  private static final int READ_AHEAD_BYTES = 256 << 10;
+
+  /** It waits longer for a peer that has much to send, which it takes to be no slower than this. */
+  private static final int BYTES_PER_MILLI = 16 << 10;
 
   private final Store store;
   private final Partition partition;
@@ -70,21 +70,15 @@ final class RemoteRead {
     if (result.isDone()) {
       return;
     }
-    unasked.removeIf(
-        peer -> !peer.isUp() || peer.openQuestions() >= FollowerSession.MAX_OPEN_FETCHES - 1);
+    unasked.removeIf(peer -> !peer.isUp());
     FollowedStore peer = unasked.poll();
     if (peer != null) {
-      // The cache must hold what is read ahead for every history at once.
-      long ahead =
-          Math.min(
-              READ_AHEAD_BYTES, mirror.cacheCapacity() / 4 / Math.max(1, mirror.coverage.size()));
-      int length = (int) Math.max(range.length(), Math.min(ahead, offered(peer)));
+      int length = (int) Math.max(range.length(), Math.min(mirror.readAheadBytes(), offered(peer)));
+      var longer = new Message.Range(range.history(), range.offset(), length);
       open++;
-      peer.fetchBytes(
-          partition.run.name,
-          List.of(new Message.Range(range.history(), range.offset(), length)),
-          this::answered);
-      store.thread.after(HEDGE_MILLIS, this::askNext);
+      peer.ranges.add(new RangeQueue.Wish(partition, longer, range.length(), this::answered));
+      store.thread.after(
+          HEDGE_MILLIS + peer.ranges.unansweredBytes() / BYTES_PER_MILLI, this::askNext);
     } else if (open == 0) {
       result.completeExceptionally(
           new IOException(
@@ -95,15 +89,12 @@ final class RemoteRead {
     }
   }
 
-  private void answered(Page page) {
+  private void answered(byte @Nullable [] bytes) {
     open--;
-    PageCursor piece = new PageCursor(page);
-    if (!piece.next()) {
+    if (bytes == null) {
       askNext();
-    } else if (!result.isDone()) {
-      mirror.keepFetched(page);
-      result.complete(
-          Arrays.copyOfRange(page.bytes(), piece.start(), piece.start() + range.length()));
+    } else {
+      result.complete(bytes);
     }
   }
 }

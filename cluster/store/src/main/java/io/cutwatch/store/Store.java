@@ -9,6 +9,7 @@ import io.cutwatch.store.disk.StoreLimits;
 import io.cutwatch.store.disk.Worker;
 import io.cutwatch.store.mirror.FetchedBytes;
 import io.cutwatch.store.mirror.Mirror;
+import io.cutwatch.store.mirror.MirrorCache;
 import io.cutwatch.store.partitions.DamagedFile;
 import io.cutwatch.store.partitions.Partition;
 import io.cutwatch.store.partitions.RunStorage;
@@ -83,7 +84,6 @@ public final class Store {
   private boolean transposing;
   private long gatherings;
   private long rounds;
-  private long mirrorsMade;
   private boolean unwritable;
   private long writableAtMillis;
 
@@ -114,7 +114,7 @@ public final class Store {
     repairer = new Repairer(this, world.dialer(), disk, limits);
     shippers = new Shippers(this);
     surplus = new Surplus(this, limits.surplusMillis());
-    fetched = new FetchedBytes(disk, world.workers().apply("fetched"), clock);
+    fetched = new FetchedBytes(disk, world.workers().apply("fetched"), clock, limits.blockBytes());
     account = new StoreAccount(catalog, files, clock);
     Recovery.load(disk, catalog, log);
   }
@@ -291,7 +291,10 @@ public final class Store {
     }
     shippers.hintsChanged();
     RunStorage run = catalog.findOrMakeRun(name);
-    Mirror mirror = wanted ? new Mirror(name, mirrorsMade++, catalog.pool, fetched, growth) : null;
+    Mirror mirror =
+        wanted
+            ? new Mirror(name, new MirrorCache(run, catalog.pool, fetched, limits), growth)
+            : null;
     if (mirror != null) {
       kept(name, (same, history, length, alive) -> mirror.coverage.add(history, 0, length, alive));
     }
@@ -359,18 +362,18 @@ public final class Store {
       Mirror mirror = catalog.findOrMakeRun(name).mirror;
       if (mirror != null && mirror.cache.bytes() > 0) {
         mirrors.add(mirror);
+        mirror.cache.tick(mirror.coverage.size(), clock.millis());
       }
     }
     if (grown.isEmpty() && mirrors.isEmpty()) {
       compare();
       return;
     }
-    long now = clock.millis();
     transposing = true;
     transposer.submit(
         () -> {
           grown.forEach(partition -> partition.recent.transpose());
-          mirrors.forEach(mirror -> mirror.tend(now));
+          mirrors.forEach(mirror -> mirror.cache.transpose());
           return true;
         },
         done -> compare(),

@@ -56,6 +56,10 @@ public final class SteppedStore implements Clock, Loop, Worker, GrowthListener, 
       closed = true;
     }
 
+    public void forget() {
+      sent.clear();
+    }
+
     public <T> List<T> sent(Class<T> type) {
       return sent.stream().filter(type::isInstance).map(type::cast).toList();
     }

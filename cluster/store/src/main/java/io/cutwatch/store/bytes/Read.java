@@ -1,15 +1,18 @@
 package io.cutwatch.store.bytes;
 
+import org.jspecify.annotations.Nullable;
+
 /** A read of one history, which its sources fill part by part. */
 public final class Read {
   public final long history;
   public final long from;
   public final long to;
-  private final byte[] into;
+  private final byte @Nullable [] into;
   private final int at;
   private final Ranges filled = new Ranges();
 
-  public Read(long history, long offset, byte[] into, int at, int length) {
+  /** With no array, it only asks whether the bytes are there. */
+  public Read(long history, long offset, byte @Nullable [] into, int at, int length) {
     this.history = history;
     this.from = offset;
     this.to = offset + length;
@@ -21,15 +24,24 @@ public final class Read {
   public void offer(long offset, byte[] bytes, int start, int length) {
     long first = Math.max(from, offset);
     long end = Math.min(to, offset + length);
-    if (first < end) {
+    if (first < end && into != null) {
       System.arraycopy(
           bytes,
           start + (int) (first - offset),
           into,
           at + (int) (first - from),
           (int) (end - first));
-      filled.add(first, end);
     }
+    cover(first, end);
+  }
+
+  public boolean isOnlyAsking() {
+    return into == null;
+  }
+
+  /** For one that {@link #isOnlyAsking}: a source has the bytes between these offsets. */
+  public void cover(long first, long end) {
+    filled.add(first, end);
   }
 
   public long firstMissing(long offset) {

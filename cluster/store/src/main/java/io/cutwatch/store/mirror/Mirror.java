@@ -1,48 +1,36 @@
 package io.cutwatch.store.mirror;
 
 import io.cutwatch.model.Pieces;
-import io.cutwatch.store.bytes.BlockPool;
 import io.cutwatch.store.bytes.Coverage;
 import io.cutwatch.store.bytes.GrowthListener;
-import io.cutwatch.store.bytes.Read;
 import io.cutwatch.wire.Extent;
 import io.cutwatch.wire.Page;
-import io.cutwatch.wire.PageCursor;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
  * A run as the node that checks it sees it: every confirmed byte, whichever stores keep it. It
- * hands pages to the listener. Of the bytes that do not belong here it holds the latest in memory,
- * and those that it had to fetch on disk. For the store's thread, except where noted.
+ * hands pages to the listener. The bytes that do not belong here go to its cache. For the store's
+ * thread, except where noted.
  */
 public final class Mirror {
-  private static final long MIN_CACHE_BYTES = 32 << 20;
-  private static final long MAX_CACHE_BYTES = Runtime.getRuntime().maxMemory() / 16;
-  private static final long CACHE_BYTES_PER_HISTORY = 48 << 10;
-  private static final long MAX_CACHE_MILLIS = 20_000;
+  private static final int MAX_READ_AHEAD_BYTES = 256 << 10;
+
+  /** So that a look into every history does not hold up the pages for long. */
+  private static final int READ_AHEAD_BYTES_OF_RUN = 64 << 20;
 
   /** What the listener has been told, and the pages that wait behind a hole. For any thread. */
   public final Coverage coverage = new Coverage();
 
-  /** Pages of other stores, and what has been fetched from them. For any thread. */
   public final MirrorCache cache;
 
   private final String run;
   private final GrowthListener listener;
-  private final FetchedBytes fetched;
-  private final long number;
 
-  private volatile long ageAtMillis;
-
-  /** No other mirror of this store has had its {@code number}. */
-  public Mirror(
-      String run, long number, BlockPool pool, FetchedBytes fetched, GrowthListener listener) {
+  public Mirror(String run, MirrorCache cache, GrowthListener listener) {
     this.run = run;
-    this.number = number;
-    this.fetched = fetched;
+    this.cache = cache;
     this.listener = listener;
-    cache = new MirrorCache(pool);
   }
 
   /** Hands on a page, less any pieces that follow a hole or bring nothing new. */
@@ -123,40 +111,8 @@ public final class Mirror {
     }
   }
 
-  /** Fills in what is cached. Any thread may call this. */
-  public void read(Read read, boolean queuedPagesToo) {
-    cache.read(read, queuedPagesToo);
-  }
-
-  /** Keeps what another store has sent for a read. */
-  public void keepFetched(Page page) {
-    cache.add(page);
-    for (PageCursor piece = new PageCursor(page); piece.next(); ) {
-      fetched.keep(
-          number, piece.history(), piece.offset(), page.bytes(), piece.start(), piece.length());
-    }
-  }
-
-  /** Fills in what was fetched and is on disk. Any thread may call this. */
-  public void readFetched(Read read) {
-    fetched.read(number, read);
-  }
-
-  /**
-   * A checker of many histories starts seconds behind, and each search that looks behind the cache
-   * waits for another node. So the cache grows with the run. Any thread may call this.
-   */
-  public long cacheCapacity() {
-    long wanted = Math.min(MAX_CACHE_BYTES, CACHE_BYTES_PER_HISTORY * coverage.size());
-    return Math.max(MIN_CACHE_BYTES, wanted);
-  }
-
-  /** Transposes the cache's new pages, and drops its older half if it is full or old. */
-  public void tend(long nowMillis) {
-    cache.transpose();
-    if (2 * cache.newerBytes() > cacheCapacity() || nowMillis >= ageAtMillis) {
-      ageAtMillis = nowMillis + MAX_CACHE_MILLIS;
-      cache.age();
-    }
+  /** How much to fetch for a short read. Any thread may call this. */
+  public int readAheadBytes() {
+    return Math.min(MAX_READ_AHEAD_BYTES, READ_AHEAD_BYTES_OF_RUN / Math.max(1, coverage.size()));
   }
 }

@@ -110,6 +110,23 @@ public final class RunStorage {
     }
   }
 
+  /** Whether a {@link #read} would find these bytes, unless they are damaged. */
+  public boolean has(long history, long offset, int length) {
+    var asking = new Read(history, offset, null, 0, length);
+    Mirror reading = mirror;
+    Partition partition = partitions.get(Placement.groupOf(history));
+    if (partition != null) {
+      if (partition.coverage.firstMissing(history, offset) < asking.to) {
+        partition.recent.transpose();
+      }
+      asking.cover(offset, partition.coverage.firstMissing(history, offset));
+    }
+    if (reading != null && !asking.isDone()) {
+      reading.cache.read(asking);
+    }
+    return asking.isDone();
+  }
+
   /** Reads from what is on this node, and throws unless all of it is. */
   public void read(Read read) throws IOException {
     if (read.from < start(read.history)) {
@@ -122,14 +139,10 @@ public final class RunStorage {
       return;
     }
     if (reading != null) {
-      reading.read(read, false);
+      reading.cache.read(read);
     }
     if (partition != null && !read.isDone()) {
       partition.read(read);
-    }
-    if (reading != null && !read.isDone()) {
-      reading.read(read, true);
-      reading.readFetched(read);
     }
     if (!read.isDone()) {
       throw new IOException(

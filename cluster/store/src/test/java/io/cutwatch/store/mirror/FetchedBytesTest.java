@@ -5,12 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.store.CountingDisk;
 import io.cutwatch.store.SteppedStore;
+import io.cutwatch.store.bytes.BlockPool;
 import io.cutwatch.store.bytes.Read;
+import io.cutwatch.store.bytes.RecentBytes;
 import io.cutwatch.store.disk.StoreLimits;
+import io.cutwatch.store.partitions.RunStorage;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -19,11 +23,13 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** The cache gives the right bytes or none, and never takes the disk from the store. */
 class FetchedBytesTest {
-  private static final long MIRROR = 1;
   private static final long HISTORY = 7;
   private static final int MIB = 1 << 20;
 
   @TempDir Path directory;
+
+  private final BlockPool pool = new BlockPool(1 << 16, 0);
+  private final RunStorage run = new RunStorage("run");
 
   private SteppedStore world;
   private FetchedBytes fetched;
@@ -31,7 +37,9 @@ class FetchedBytesTest {
   @BeforeEach
   void start() throws IOException {
     world = SteppedStore.withNoView(new CountingDisk(directory), StoreLimits.DEFAULT);
-    fetched = new FetchedBytes(world.disk, world, world);
+    fetched = new FetchedBytes(world.disk, world, world, 4092);
+    run.mirror =
+        new Mirror(run.name, new MirrorCache(run, pool, fetched, StoreLimits.DEFAULT), world);
   }
 
   @AfterEach
@@ -40,10 +48,9 @@ class FetchedBytesTest {
   }
 
   @Test
-  void fetchesThatOverlapAreWrittenOnceAndServeEveryReadThatTheyCover() {
+  void filesThatOverlapServeEveryReadThatTheyCover() {
     var random = new Random(1);
     var kept = new BitSet();
-    long before = world.disk.writtenBytes;
     for (int fetch = 0; fetch < 100; fetch++) {
       int offset = random.nextInt(500_000);
       int length = 1 + random.nextInt(20_000);
@@ -55,15 +62,14 @@ class FetchedBytesTest {
         assertThat(serves(from, count)).isEqualTo(kept.nextClearBit(from) >= from + count);
       }
     }
-    assertThat(world.disk.writtenBytes - before).isEqualTo(kept.cardinality());
   }
 
   @Test
-  void noOtherHistoryOrMirrorIsGivenThem() {
+  void noOtherHistoryOrRunIsGivenThem() {
     keep(0, 100);
 
-    assertThat(serves(MIRROR, HISTORY + 1, 0, 10)).isFalse();
-    assertThat(serves(MIRROR + 1, HISTORY, 0, 10)).isFalse();
+    assertThat(serves(run, HISTORY + 1, 0, 10)).isFalse();
+    assertThat(serves(new RunStorage(run.name), HISTORY, 0, 10)).isFalse();
   }
 
   @Test
@@ -76,8 +82,9 @@ class FetchedBytesTest {
 
     assertThat(serves(0, 8_000)).isTrue();
     assertThat(serves(8_000, 2_000)).isFalse();
-    Files.delete(file);
-    assertThat(serves(0, 10)).isFalse();
+    keep(20_000, 100);
+    Files.delete(file.resolveSibling("1"));
+    assertThat(serves(20_000, 10)).isFalse();
   }
 
   @Test
@@ -104,12 +111,14 @@ class FetchedBytesTest {
 
   @Test
   void aSlowDiskIsNotWaitedFor() {
-    for (long offset = 0; offset < 2L * FetchedBytes.MAX_UNWRITTEN_BYTES; offset += MIB) {
-      fetched.keep(MIRROR, HISTORY, offset, new byte[MIB], 0, MIB);
+    MirrorCache cache = run.mirror.cache;
+    int half = StoreLimits.DEFAULT.minLogBytes();
+    for (long offset = 0; offset < 8L * half; offset += MIB) {
+      cache.add(SteppedStore.page(HISTORY, offset, MIB, 0));
+      cache.tick(1, 0);
     }
-    world.work();
 
-    assertThat(fetched.diskBytes()).isEqualTo(FetchedBytes.MAX_UNWRITTEN_BYTES);
+    assertThat(cache.bytes()).isLessThan(5L * half);
   }
 
   @Test
@@ -137,15 +146,40 @@ class FetchedBytesTest {
   }
 
   @Test
+  void whatAReaderHasYetToReachStays() {
+    keep(0, 100);
+    keep(100, 100);
+    keep(200, 100);
+    for (int read = 0; read < 3; read++) {
+      tickAfter(FetchedBytes.IDLE_MILLIS - 1);
+      assertThat(serves(100, 100)).isTrue();
+    }
+
+    assertThat(serves(0, 100)).isFalse();
+    assertThat(serves(200, 100)).isTrue();
+  }
+
+  @Test
+  void theFilesOfARunThatIsNoLongerMirroredGoAtOnce() {
+    keep(0, 100);
+    run.mirror = null;
+    tickAfter(1);
+
+    assertThat(directory.resolve(FetchedBytes.DIRECTORY)).isEmptyDirectory();
+  }
+
+  @Test
   void aStartRemovesWhatTheLastLeft() {
     keep(0, 100);
-    fetched = new FetchedBytes(world.disk, world, world);
+    fetched = new FetchedBytes(world.disk, world, world, 4092);
 
     assertThat(directory.resolve(FetchedBytes.DIRECTORY)).doesNotExist();
   }
 
   private void keep(int offset, int length) {
-    fetched.keep(MIRROR, HISTORY, offset, bytes(HISTORY, offset - 3L, length + 3), 3, length);
+    var recent = new RecentBytes(pool, null);
+    recent.add(SteppedStore.page(HISTORY, offset, length, 0));
+    fetched.keep(run, () -> List.of(recent.freeze()), () -> {});
     world.work();
   }
 
@@ -156,13 +190,16 @@ class FetchedBytesTest {
   }
 
   private boolean serves(int offset, int length) {
-    return serves(MIRROR, HISTORY, offset, length);
+    return serves(run, HISTORY, offset, length);
   }
 
-  private boolean serves(long mirror, long history, int offset, int length) {
+  private boolean serves(RunStorage of, long history, int offset, int length) {
     byte[] into = new byte[length];
     Read read = new Read(history, offset, into, 0, length);
-    fetched.read(mirror, read);
+    var asking = new Read(history, offset, null, 0, length);
+    fetched.read(of, read);
+    fetched.read(of, asking);
+    assertThat(asking.isDone()).isEqualTo(read.isDone());
     if (read.isDone()) {
       assertThat(into).isEqualTo(bytes(history, offset, length));
     }

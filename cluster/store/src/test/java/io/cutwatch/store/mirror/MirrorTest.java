@@ -21,10 +21,14 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -61,7 +65,7 @@ class MirrorTest {
   }
 
   @Test
-  void itHandsOnThePagesOfOtherStoresAndWritesNothing() {
+  void itHandsOnThePagesOfOtherStoresAndKeepsNoCopy() {
     var position = new Message.Positions(List.of(new Message.Position(stream, 1, 0)));
     node.fromPeer(owners.get(0), position);
     assertThat(node.linkTo(owners.get(0)).sent(Message.FetchPages.class)).hasSize(1);
@@ -75,7 +79,72 @@ class MirrorTest {
     assertThat(node.growth).containsExactly("10 alive 5");
     node.assertServes(RUN, history, 0, 10);
     node.fileAll();
-    assertThat(node.disk.writtenBytes).isZero();
+    assertThat(node.store.copies(RUN)).isEmpty();
+    assertThat(directory).isDirectoryNotContaining("glob:**/{pages,run}-*");
+  }
+
+  @Test
+  void pagesThatHaveLeftItsMemoryAreReadWithNoQuestionToAPeer() {
+    int pages = 100;
+    int length = 1 << 20;
+    for (int number = 0; number < pages; number++) {
+      var position = new Message.Position(stream, number + 1, 0);
+      node.fromPeer(owners.get(0), new Message.Positions(List.of(position)));
+      Page page = page(history, (long) number * length, length, 0);
+      node.fromPeer(
+          owners.get(0),
+          new Message.Pages(List.of(new Stretch(stream, number + 1, number, List.of(page)))));
+      node.ticks(1);
+    }
+
+    for (long number = 0; number < pages; number++) {
+      node.assertServes(RUN, history, number * length, length);
+    }
+  }
+
+  @Test
+  void aHoleInManyHistoriesTakesFewQuestions() {
+    int histories = 500;
+    List<Message.Holding> holdings =
+        IntStream.range(0, histories)
+            .mapToObj(each -> new Message.Holding(history + each, 0, 1_000, 0))
+            .toList();
+    owners.forEach(
+        owner -> node.fromPeer(owner, new Message.Holdings(RUN, stream.group(), holdings)));
+    node.ticks(3);
+    List<CompletableFuture<byte[]>> reads =
+        holdings.stream().map(each -> node.store.fetch(RUN, each.history(), 0, 1_000)).toList();
+    node.work();
+
+    for (String owner : owners) {
+      assertThat(node.linkTo(owner).sent(Message.FetchBytes.class)).hasSize(1);
+    }
+    answerAll();
+    assertThat(reads).allMatch(read -> read.getNow(new byte[0]).length == 1_000);
+    node.assertServes(RUN, history + histories - 1, 0, 1_000);
+  }
+
+  /** Answers each question once, and those that follow. Returns the offsets that were asked. */
+  private Set<Long> answerAll() {
+    Set<Message.FetchBytes> answered = Collections.newSetFromMap(new IdentityHashMap<>());
+    for (int before = -1; before < answered.size(); node.work()) {
+      before = answered.size();
+      for (String owner : owners) {
+        node.linkTo(owner).sent(Message.FetchBytes.class).stream()
+            .filter(answered::add)
+            .forEach(fetch -> node.fromPeer(owner, answerTo(fetch)));
+      }
+    }
+    return fetchedRanges().stream().map(Message.Range::offset).collect(Collectors.toSet());
+  }
+
+  private static Message answerTo(Message.FetchBytes fetch) {
+    var page = new PageBuilder();
+    for (Message.Range each : fetch.ranges()) {
+      byte[] bytes = SteppedStore.bytes(each.history(), each.offset(), each.length());
+      page.add(each.history(), each.offset(), bytes, 0);
+    }
+    return new Message.Bytes(fetch.id(), page.build());
   }
 
   @Test
@@ -123,22 +192,17 @@ class MirrorTest {
     node.work();
 
     assertThat(read).isNotDone();
-    assertThat(fetchedRanges()).hasSize(Prefetches.MAX_OPEN * owners.size());
-    for (String owner : owners) {
-      for (Message.FetchBytes fetch : node.linkTo(owner).sent(Message.FetchBytes.class)) {
-        Message.Range range = fetch.ranges().get(0);
-        node.fromPeer(
-            owner, new Message.Bytes(fetch.id(), page(history, range.offset(), range.length(), 0)));
-      }
-    }
+    int atOnce = Prefetches.MAX_OPEN_BYTES / (256 << 10);
+    assertThat(answerAll()).hasSize(atOnce);
     assertThat(read).isCompleted();
     node.assertServes(RUN, history, 1_000_000, 4_000);
 
+    node.peers.keySet().forEach(peer -> node.linkTo(peer).forget());
     assertThat(prefetches.fetch(RUN, history, 99_000_000, 4_000)).isNotDone();
     node.work();
-    assertThat(fetchedRanges().stream().map(Message.Range::offset).distinct())
+    assertThat(answerAll())
         .as("a read that waits takes queued prefetches along")
-        .hasSize(2 * Prefetches.MAX_OPEN + 1);
+        .hasSize(atOnce + 1);
   }
 
   @Test
@@ -159,7 +223,8 @@ class MirrorTest {
     offer(1_000);
     long before = node.store.status().diskBytes();
     requestsToRead(0, 1_000);
-    assertThat(node.store.status().diskBytes()).isEqualTo(before + 1_000);
+    node.fileAll();
+    assertThat(node.store.status().diskBytes()).isEqualTo(before + 1_000 + Integer.BYTES);
 
     node.nowMillis += FetchedBytes.IDLE_MILLIS;
     node.ticks(1);
