@@ -1,4 +1,4 @@
-package io.cutwatch.checker.services;
+package io.cutwatch.benchmarks.forms;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -17,11 +17,10 @@ class FencingEffortTest {
   }
 
   private static double effort(int stores, int backlogMillis) {
-    var service = new Service(64 << 20);
-    service.millisPerPage = backlogMillis;
-    Services.fencedStores(service, service.start("store", stores), 3, 5_000);
-    double effort = service.play(backlogMillis);
-    assertThat(service.detections).isEmpty();
+    Size size = Size.SMALL.withProcesses(stores).withKeys(3).withRate(5_000).withChatter(0);
+    Play play = Form.named("fencing").start(size);
+    double effort = play.next(backlogMillis, backlogMillis).effort();
+    assertThat(play.detections).isEmpty();
     return effort;
   }
 }

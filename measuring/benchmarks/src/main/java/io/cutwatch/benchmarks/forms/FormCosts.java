@@ -1,0 +1,55 @@
+package io.cutwatch.benchmarks.forms;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+
+/**
+ * Prints what matching costs for each change, as counted effort and nanoseconds of CPU, and fails
+ * on a wrong verdict. Arguments: patterns for the names of the {@link Forms} and of the {@link
+ * Shape}s, and optionally the rate and each process's chatter.
+ */
+public final class FormCosts {
+  /** A play is given up after so much CPU time for each unit of its rate. */
+  private static final long MOST_NANOS = 1_500_000;
+
+  private FormCosts() {}
+
+  public static void main(String[] args) {
+    Size small =
+        args.length > 2
+            ? Size.SMALL.withRate(Integer.parseInt(args[2])).withChatter(Integer.parseInt(args[3]))
+            : Size.SMALL;
+    List<Shape> shapes =
+        Arrays.stream(Shape.values()).filter(shape -> nameOf(shape).matches(args[1])).toList();
+    System.out.printf("%-18s", "effort / ns");
+    shapes.forEach(shape -> System.out.printf(" %13s", nameOf(shape)));
+    for (Form form : Forms.ALL) {
+      if (form.name().matches(args[0])) {
+        System.out.printf("%n%-18s", form.name());
+        shapes.forEach(shape -> System.out.printf(" %13s", measure(form, shape, small)));
+      }
+    }
+    System.out.println();
+  }
+
+  private static String nameOf(Shape shape) {
+    return shape.name().toLowerCase(Locale.ROOT);
+  }
+
+  private static String measure(Form form, Shape shape, Size small) {
+    Play play = form.start(shape.of(small));
+    play.mostNanos = MOST_NANOS * small.rate();
+    try {
+      Play.Cost cost = shape.measure(play, 2_000);
+      if (!play.finish() || !play.detections.isEmpty()) {
+        throw new AssertionError(
+            "%s found %s, and ended with %s"
+                .formatted(form.name(), play.detections.stream().findFirst(), play.conclusions));
+      }
+      return "%.0f/%.0f".formatted(cost.effort(), cost.nanos());
+    } catch (Play.TooCostlyException e) {
+      return "quit at %.1f s".formatted(play.service.micros() / 1e6);
+    }
+  }
+}

@@ -1,0 +1,50 @@
+package io.cutwatch.benchmarks.forms;
+
+/**
+ * How large a program is, and how its news travels.
+ *
+ * @param rate how often in a second the program begins what it does, such as taking a lock
+ * @param chatter messages a second from each process to random others, beside the program's own
+ * @param lagMillis if above 0, the first third of the processes is a region of its own. Only the
+ *     program's messages cross to the other region, and each takes so long
+ * @param pauseMillis a process waits up to so long before it acts on a message
+ * @param pageMillis the checker is given so much of the run at once
+ */
+record Size(
+    int processes,
+    int keys,
+    int rate,
+    int chatter,
+    int lagMillis,
+    int pauseMillis,
+    int pageMillis) {
+  static final Size SMALL = new Size(60, 1_000, 2_000, 100, 0, 0, 20);
+
+  Size withProcesses(int count) {
+    return new Size(count, keys, rate, chatter, lagMillis, pauseMillis, pageMillis);
+  }
+
+  Size withKeys(int count) {
+    return new Size(processes, count, rate, chatter, lagMillis, pauseMillis, pageMillis);
+  }
+
+  Size withRate(int perSecond) {
+    return new Size(processes, keys, perSecond, chatter, lagMillis, pauseMillis, pageMillis);
+  }
+
+  Size withChatter(int perSecond) {
+    return new Size(processes, keys, rate, perSecond, lagMillis, pauseMillis, pageMillis);
+  }
+
+  Size withLag(int millis) {
+    return new Size(processes, keys, rate, chatter, millis, pauseMillis, pageMillis);
+  }
+
+  Size withPauses(int millis) {
+    return new Size(processes, keys, rate, chatter, lagMillis, millis, pageMillis);
+  }
+
+  Size withPages(int millis) {
+    return new Size(processes, keys, rate, chatter, lagMillis, pauseMillis, millis);
+  }
+}
