@@ -20,6 +20,7 @@ snapshots and the transfer of a snapshot. The last column names any later decisi
 | | [second-threads](second-threads.md) | a count and a hint when two threads raise one flag | |
 | | [stamp-board](stamp-board.md) | processes of one host pass stamps beside their messages | |
 | | [go-probe](go-probe.md) | a probe for Go | |
+| | [node-probe](node-probe.md) | a probe for Node.js, which has no `mmap` and no locks | |
 | | [python-calls](python-calls.md) | why Python's calls had become slow, and what halved them | |
 | adapters | [adapter-timing](adapter-timing.md), [grpc-stamps](grpc-stamps.md) | when an adapter stamps and accepts, and where a gRPC stamp travels | |
 | | [agent](agent.md) | the agent's stamps go in datagrams at first, and in the stream once a connection is busy | |

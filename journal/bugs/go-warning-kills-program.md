@@ -10,4 +10,4 @@ Found by the tester of the spools, a model.
 
 **Cost.** `log.SetOutput` no longer redirects the warnings. Any writer given there may end in `os.Stderr`.
 
-**Tests.** `GoProbeTest.aWarningToABrokenPipeDoesNotEndTheProgram`.
+**Tests.** `PuppetTests.aWarningToABrokenPipeDoesNotEndTheProgram`.

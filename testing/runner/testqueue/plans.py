@@ -2,6 +2,7 @@
 
 import os
 import re
+import shutil
 import subprocess
 import sys
 from collections import Counter
@@ -72,6 +73,8 @@ def build(modules: list[str], options: list[str], clean: bool, offline: bool, ou
     maven([*common, "-pl", "testing/runner", "compile"], {}, out)
     # A copy, since the build below, or a later one, may compile the runner again.
     subprocess.run(["cp", "-R", RUNNER / "target/classes", out / "runner"], check=True)
+    if shutil.which("npm"):  # Here, since tests have no network.
+        subprocess.run([ROOT / "clients/node/test/install"], check=True)
     chosen = ["-pl", ",".join(modules), "-am"] if modules else []
     if modules and ARCHIVE not in modules:
         chosen += ["-Dmaven.javadoc.skip", "-Dmaven.source.skip"]

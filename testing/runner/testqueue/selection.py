@@ -14,7 +14,9 @@ from .report import method_of
 USABLE_SHARE = 0.7
 # A new class, or the quick tests of a seeded one.
 UNRECORDED = Cost(8, 1)
-TESTED_BY = {"clients/python": "clients/probe", "clients/go": "clients/probe", "deploy": "command/cli"}
+TESTED_BY = {f"clients/{language}": "clients/probe" for language in ["python", "go", "node"]} | {
+    "deploy": "command/cli"
+}
 
 
 def git(*arguments: str) -> list[str]:

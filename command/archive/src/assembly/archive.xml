@@ -35,6 +35,7 @@
         <include>docs/**</include>
         <include>deploy/**</include>
         <include>clients/go/**</include>
+        <include>clients/node/**</include>
         <include>clients/python/**</include>
         <!-- The manual links to these. -->
         <include>examples/**</include>
@@ -43,6 +44,7 @@
       </includes>
       <excludes>
         <exclude>**/__pycache__/**</exclude>
+        <exclude>**/node_modules/**</exclude>
         <exclude>**/target/**</exclude>
         <exclude>**/.*/**</exclude>
       </excludes>

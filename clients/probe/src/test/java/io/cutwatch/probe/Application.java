@@ -19,7 +19,8 @@ import java.util.stream.Stream;
 enum Application {
   JAVA,
   PYTHON,
-  GO;
+  GO,
+  NODE;
 
   static final int CHANGES = 100_000;
 
@@ -56,7 +57,7 @@ enum Application {
   }
 
   Stream<StampKind> stampKinds() {
-    return this == GO ? Stream.of(StampKind.DIRECT) : Stream.of(StampKind.values());
+    return this == GO || this == NODE ? Stream.of(StampKind.DIRECT) : Stream.of(StampKind.values());
   }
 
   /** Runs some other class of the tests. */
@@ -87,9 +88,21 @@ enum Application {
         switch (this) {
           case JAVA -> javaCommand(Application.class);
           case PYTHON -> List.of("python3", "-c", SCRIPT, Integer.toString(CHANGES));
-          case GO -> List.of(GoProbeTest.puppet(), "read-spool", "ready", "toggle " + CHANGES);
+          case GO, NODE ->
+              Stream.concat(
+                      puppet().stream(), Stream.of("read-spool", "ready", "toggle " + CHANGES))
+                  .toList();
         });
     return launch(root, words);
+  }
+
+  /** The command of a program that takes its calls from its arguments and its input. */
+  List<String> puppet() throws IOException {
+    if (this == GO) {
+      return List.of(GoProbeTest.puppet());
+    }
+    NodeProbeTest.install();
+    return List.of("node", Path.of("../node/test/puppet.js").toAbsolutePath().toString());
   }
 
   /** Runs a command in this language, with the spool in its environment. */

@@ -117,6 +117,6 @@ class FullXfsTest {
   }
 
   private String shell(String script) throws IOException {
-    return GoProbeTest.shell("cd '" + directory + "' && " + script);
+    return PuppetTests.shell("cd '" + directory + "' && " + script);
   }
 }

@@ -51,6 +51,10 @@ class OwnSpoolTest {
     "JAVA,GO,true",
     "GO,JAVA,false",
     "GO,GO,false",
+    "JAVA,NODE,false",
+    "JAVA,NODE,true",
+    "NODE,JAVA,false",
+    "NODE,NODE,false",
     "PYTHON,JAVA,false",
     "PYTHON,PYTHON,false"
   })

@@ -89,9 +89,9 @@ class RestartTest {
 
   @ParameterizedTest
   @CsvSource({
-    "JAVA,false,false", "PYTHON,false,false", "GO,false,false",
-    "JAVA,true,false", "PYTHON,true,false", "GO,true,false",
-    "JAVA,false,true", "PYTHON,false,true", "GO,false,true"
+    "JAVA,false,false", "PYTHON,false,false", "GO,false,false", "NODE,false,false",
+    "JAVA,true,false", "PYTHON,true,false", "GO,true,false", "NODE,true,false",
+    "JAVA,false,true", "PYTHON,false,true", "GO,false,true", "NODE,false,true"
   })
   void itEndsAndDoubtsOneThatMayHaveOutlivedANamesakeUnseen(
       Application language, boolean isDaemon, boolean shipperReturnsFirst) throws Exception {

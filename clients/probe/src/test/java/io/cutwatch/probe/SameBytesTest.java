@@ -17,10 +17,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/**
- * All three probes must turn one random script, written as the test vectors are, into the same
- * bytes.
- */
+/** All probes must turn one random script, written as the test vectors are, into the same bytes. */
 class SameBytesTest {
   private static final int CALLS = 4000;
   private static final int HOLDS = 4;
@@ -80,7 +77,7 @@ class SameBytesTest {
   @Test
   void python() throws IOException {
     assumeTrue(Application.isInstalled("python3"));
-    assertPlaysAlike("cd ../python && python3 -m tests.test_vectors " + script);
+    assertPlaysAlike("cd python && python3 -m tests.test_vectors " + script);
   }
 
   @Test
@@ -90,8 +87,14 @@ class SameBytesTest {
     assertPlaysAlike(player + " -script " + script);
   }
 
+  @Test
+  void node() throws IOException {
+    assumeTrue(Application.isInstalled("node"));
+    assertPlaysAlike("node node/test/scripted.js " + script);
+  }
+
   private void assertPlaysAlike(String command) throws IOException {
-    List<String> answers = GoProbeTest.shell(command).lines().toList();
+    List<String> answers = PuppetTests.shell(command).lines().toList();
     assertThat(answers.size()).isEqualTo(calls.size());
     for (int i = 0; i < calls.size(); i++) {
       assertThat(answers.get(i)).as("call %d: %s", i, calls.get(i)).isEqualTo(expected.get(i));

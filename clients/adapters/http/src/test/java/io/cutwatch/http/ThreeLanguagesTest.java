@@ -1,18 +1,17 @@
 package io.cutwatch.http;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static io.cutwatch.http.OtherLanguages.install;
+import static io.cutwatch.http.OtherLanguages.lockAndUnlock;
+import static io.cutwatch.http.OtherLanguages.locking;
+import static io.cutwatch.http.OtherLanguages.start;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import com.sun.net.httpserver.HttpHandler;
 import io.cutwatch.api.Verdict;
 import io.cutwatch.api.WatchReport;
 import io.cutwatch.junit.TestRun;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.probe.Probe;
 import io.cutwatch.probe.StampKind;
-import java.io.File;
-import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
@@ -43,23 +42,12 @@ class ThreeLanguagesTest {
       """;
 
   @TempDir static Path built;
+  private static String relayProgram;
 
   @BeforeAll
   static void buildTheRelay() throws Exception {
-    assumeTrue(
-        start("go", Map.of(), "sh", "-c", "command -v go && command -v python3").waitFor() == 0,
-        "go or python3 is not installed");
-    Process go =
-        start(
-            "go",
-            Map.of(),
-            "go",
-            "build",
-            "-buildvcs=false",
-            "-o",
-            built + "/",
-            "./examples/relay");
-    assertThat(go.waitFor()).isZero();
+    relayProgram = OtherLanguages.buildGoRelay(built);
+    install("python", "python3", "true");
   }
 
   @Test
@@ -87,7 +75,7 @@ class ThreeLanguagesTest {
         Site server = Site.jdk(run.probe("java-server"), locking(run.probe("java-server")))) {
       Map<String, String> settings = run.environment("go", "python");
       Process go =
-          start("go", settings, built + "/relay", "-next=" + server.uri(), "-broken=" + broken);
+          start("go", settings, relayProgram, "-next=" + server.uri(), "-broken=" + broken);
       try {
         URI relay = URI.create(go.inputReader().readLine());
         callFromJava(run.probe("java-client"), relay);
@@ -109,27 +97,5 @@ class ThreeLanguagesTest {
       new Site(relay.resolve("/e%CC%81" + number), () -> {}).get(Site.client(probe));
       lockAndUnlock(probe, "e\u0301" + number);
     }
-  }
-
-  private static HttpHandler locking(Probe probe) {
-    return exchange -> {
-      try (exchange) {
-        lockAndUnlock(probe, exchange.getRequestURI().getPath().substring(1));
-        exchange.sendResponseHeaders(200, 4);
-        exchange.getResponseBody().write("done".getBytes(UTF_8));
-      }
-    };
-  }
-
-  private static void lockAndUnlock(Probe probe, String account) {
-    probe.keyedFlag("lock").set(account, true);
-    probe.keyedFlag("lock").set(account, false);
-  }
-
-  private static Process start(String client, Map<String, String> settings, String... words)
-      throws IOException {
-    ProcessBuilder command = new ProcessBuilder(words).directory(new File("../..", client));
-    command.environment().putAll(settings);
-    return command.redirectError(ProcessBuilder.Redirect.INHERIT).start();
   }
 }

@@ -1,0 +1,60 @@
+const { RecordingProbe, openProbe } = require("./probe");
+const { settingsOf } = require("./settings");
+const { warn } = require("./warn");
+
+/** A program may load two copies of this package, and they must find the same probe. */
+const SLOT = Symbol.for("cutwatch.sharedProbe");
+const slots = /** @type {Record<symbol, SharedProbe | undefined>} */ (/** @type {unknown} */ (process));
+
+/**
+ * The one probe of a thread whose HTTP is stamped. A flag of any other probe would not be ordered
+ * by those messages, and so could give false alarms.
+ */
+class SharedProbe {
+  /** @type {RecordingProbe | undefined} */
+  #probe;
+  #name = "";
+  /** @type {(() => string) | undefined} */
+  #context;
+
+  static installed() {
+    return slots[SLOT];
+  }
+
+  static install() {
+    slots[SLOT] = new SharedProbe();
+    return slots[SLOT];
+  }
+
+  /**
+   * @param {string | undefined} name
+   * @param {import("../index").Options} options
+   */
+  open(name, options) {
+    const settings = settingsOf(name, options);
+    if (this.#probe === undefined) {
+      this.#probe = openProbe(settings, () => this.#context?.() ?? "");
+      this.#name = settings?.process ?? "";
+    } else if (name !== undefined && settings?.process !== this.#name) {
+      throw new Error(
+        `this program's HTTP is stamped by the probe ${this.#name}, so it cannot open ${name} too. ` +
+          "Open one probe before the first request, or name it with CUTWATCH_PROCESS",
+      );
+    }
+    this.#context = options.context ?? this.#context;
+    return this.#probe;
+  }
+
+  /** A program with no flags of its own never opens it, and must still pass on what it hears. */
+  forMessage() {
+    try {
+      return this.#probe ?? this.open(undefined, {});
+    } catch (error) {
+      warn(`cannot open a probe, so each stamp of this process is a doubt: ${error}`);
+      this.#probe = new RecordingProbe(true, null, undefined);
+      return this.#probe;
+    }
+  }
+}
+
+module.exports = { SharedProbe };

@@ -1,0 +1,213 @@
+const assert = require("node:assert/strict");
+const { execFileSync } = require("node:child_process");
+const { once } = require("node:events");
+const http = require("node:http");
+const https = require("node:https");
+const net = require("node:net");
+const { Readable } = require("node:stream");
+const { beforeEach, test } = require("node:test");
+const { stampFetch } = require("../src/http/fetch");
+const { stampNodeHttp } = require("../src/http/node-http");
+
+/** What both ends have accepted, in order. The probe's stamp is whatever `state` says. */
+let heard;
+let state;
+const probe = {
+  stampText: () => state,
+  acceptText: (text) => heard.push(text || "unstamped"),
+  acceptLost: () => heard.push("doubt"),
+};
+stampNodeHttp(() => probe);
+stampFetch(() => probe);
+
+beforeEach(() => {
+  heard = [];
+  state = "asking";
+});
+
+async function listen(t, server) {
+  const sockets = [];
+  server.on("connection", (socket) => sockets.push(socket));
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  t.after(async () => {
+    const closed = sockets.filter((socket) => !socket.closed).map((socket) => once(socket.destroy(), "close"));
+    await Promise.all([...closed, once(server.close(), "close")]);
+  });
+  return `http://127.0.0.1:${server.address().port}/`;
+}
+
+const serve = (t, handler) => listen(t, http.createServer(handler));
+/** A server of some other kind, whose bytes are given. */
+const serveRaw = (t, reply) =>
+  listen(
+    t,
+    net.createServer((socket) => socket.on("error", () => {}).once("data", () => reply(socket))),
+  );
+
+async function answerAfterTheBody(request, response) {
+  const body = Buffer.concat(await request.toArray());
+  heard.push("handled");
+  state = "answering";
+  response.end(body);
+}
+
+const clients = {
+  fetch: async (url, options) => (await fetch(url, options)).text(),
+  async http(url, { body, ...options } = {}) {
+    const [response] = await once(http.request(url, { agent: false, ...options }).end(body), "response");
+    return Buffer.concat(await response.toArray()).toString();
+  },
+};
+
+for (const [name, call] of Object.entries(clients)) {
+  test(`${name}: a request and its reply each have one stamp, which covers the body`, async (t) => {
+    assert.equal(await call(await serve(t, answerAfterTheBody), { method: "POST", body: "é" }), "é");
+    assert.deepEqual(heard, ["asking", "handled", "answering"]);
+  });
+
+  test(`${name}: a reply's stamp follows what happens between its head and its end`, async (t) => {
+    const url = await serve(t, (_, response) => {
+      response.writeHead(503, ["X-Raw", "1"]);
+      state = "released";
+      response.end("busy");
+    });
+    await call(url);
+    assert.deepEqual(heard, ["asking", "released"]);
+  });
+
+  test(`${name}: one write of a declared length is covered`, async (t) => {
+    const url = await serve(t, (_, response) => {
+      response.setHeader("Content-Length", 2).write("é");
+      response.end();
+    });
+    await call(url);
+    assert.deepEqual(heard, ["asking", "asking"]);
+  });
+
+  test(`${name}: headers that a proxy has copied are replaced`, async (t) => {
+    const stale = { "Cutwatch-Stamp": "stale~", "Cutwatch-Body": "0", "Cutwatch-Target": "elsewhere" };
+    await call(await serve(t, (_, response) => response.writeHead(200, stale).end()), { headers: stale });
+    assert.deepEqual(heard, ["asking", "asking"]);
+  });
+
+  test(`${name}: a refused connection is a doubt`, async () => {
+    const server = net.createServer().listen(0, "127.0.0.1");
+    await once(server, "listening");
+    const { port } = server.address();
+    await once(server.close(), "close");
+    await assert.rejects(call(`http://127.0.0.1:${port}/`));
+    assert.deepEqual(heard, ["doubt"]);
+  });
+
+  test(`${name}: a connection that closes within a covered body is a doubt`, async (t) => {
+    const head = "HTTP/1.1 200 OK\r\ncutwatch-stamp: raw\r\ncutwatch-body: covered\r\nContent-Length: 9\r\n\r\n";
+    await assert.rejects(call(await serveRaw(t, (socket) => socket.end(`${head}half`))));
+    assert.deepEqual([...new Set(heard)], ["raw", "doubt"]);
+  });
+
+  test(`${name}: a cancellation is a doubt only to the server`, async (t) => {
+    const cancelling = new AbortController();
+    let left;
+    const url = await serve(t, (_, response) => {
+      left = once(response, "close");
+      cancelling.abort();
+    });
+    await assert.rejects(call(url, { signal: cancelling.signal }));
+    assert.deepEqual(heard, ["asking"]);
+    await left;
+    assert.deepEqual([...new Set(heard)], ["asking", "doubt"]);
+  });
+
+  test(`${name}: a reply with no stamp is a doubt`, async (t) => {
+    await call(await serveRaw(t, (socket) => socket.end("HTTP/1.1 204 No Content\r\n\r\n")));
+    assert.deepEqual([...new Set(heard)], ["unstamped", "doubt"]);
+  });
+
+  test(`${name}: a servlet's flushed page is covered only with the length that it was given`, async (t) => {
+    for (const [declared, wanted] of [
+      [2, ["stamp12345678"]],
+      [3, ["stamp12345678", "doubt"]],
+    ]) {
+      heard = [];
+      const fields = `cutwatch-stamp: stamp12345678~\r\ncutwatch-body: 5;${declared};2345678~\r\nContent-Length: 2`;
+      await call(await serveRaw(t, (socket) => socket.end(`HTTP/1.1 200 OK\r\n${fields}\r\n\r\nok`)));
+      assert.deepEqual([...new Set(heard)], wanted);
+    }
+  });
+}
+
+const streamsOf = {
+  fetch: async (url) => (await fetch(url)).body,
+  http: async (url) => (await once(http.get(url, { agent: false }), "response"))[0],
+};
+
+for (const [name, streamOf] of Object.entries(streamsOf)) {
+  test(`${name}: each piece of a streamed reply, and its end, follows a doubt`, async (t) => {
+    let streaming;
+    const url = await serve(t, (_, response) => {
+      streaming = response;
+      response.flushHeaders();
+    });
+    const pieces = (await streamOf(url))[Symbol.asyncIterator]();
+    for (const send of [() => streaming.write("one"), () => streaming.write("two"), () => streaming.end()]) {
+      heard = [];
+      send();
+      await pieces.next();
+      assert.deepEqual([...new Set(heard)], ["doubt"]);
+    }
+  });
+}
+
+test("a streamed request is not covered, even with a declared length", async (t) => {
+  const url = await serve(t, answerAfterTheBody);
+  const pieces = () => Readable.from([Buffer.from("a"), Buffer.from("b")]);
+  for (const headers of [{}, { "content-length": "2" }]) {
+    for (const send of [
+      () => fetch(url, { method: "POST", headers, body: pieces(), duplex: "half" }),
+      () => once(pieces().pipe(http.request(url, { method: "POST", headers })), "response"),
+    ]) {
+      heard = [];
+      await send();
+      assert.deepEqual(heard.slice(-3), ["doubt", "handled", "answering"]);
+    }
+  }
+});
+
+test("a Request with a whole body is covered, and keeps its headers", async (t) => {
+  const url = await serve(t, (request, response) => response.end(request.headers["x-own"]));
+  const reply = await fetch(new Request(url, { method: "PUT", body: "whole", headers: { "x-own": "kept" } }));
+  assert.equal(await reply.text(), "kept");
+  assert.deepEqual(heard, ["asking", "asking"]);
+});
+
+test("each hop of a redirect has a stamp of its own", async (t) => {
+  const url = await serve(t, (request, response) => {
+    state = request.url;
+    response.writeHead(request.url === "/" ? 307 : 200, { location: "/next" }).end();
+  });
+  await fetch(url, { method: "POST", body: "again" });
+  assert.deepEqual(heard, ["asking", "/", "/", "/next"]);
+});
+
+test("fetch rejects bad arguments as it does by itself", async () => {
+  await assert.rejects(fetch("http://127.0.0.1:1/", { method: "POST", body: "x", headers: { "a b": "c" } }), TypeError);
+  await assert.rejects(fetch(null), TypeError);
+});
+
+test("a request that a Java client may have repeated is a doubt", async (t) => {
+  const { port } = new URL(await serve(t, (_, response) => response.end()));
+  const fields =
+    "Host: a\r\nConnection: close\r\nCutwatch-Stamp: java~\r\nCutwatch-Body: covered\r\nCutwatch-Target: a";
+  const socket = net.connect(port, "127.0.0.1");
+  socket.write(`GET / HTTP/1.1\r\n${fields}\r\n\r\n`);
+  await socket.toArray();
+  assert.deepEqual(heard, ["doubt", "java"]);
+});
+
+test("https is stamped at both ends", async (t) => {
+  const request = "req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=localhost -keyout -";
+  const pem = execFileSync("openssl", request.split(" "), { stdio: "pipe" });
+  const url = await listen(t, https.createServer({ key: pem, cert: pem }, answerAfterTheBody));
+  await once(https.get(url.replace("http", "https"), { ca: pem, servername: "localhost", agent: false }), "response");
+  assert.deepEqual(heard, ["asking", "handled", "answering"]);
+});

@@ -1,0 +1,1 @@
+shipped-while-charging: charging[$order]@payments AND shipping[$order]@depot
