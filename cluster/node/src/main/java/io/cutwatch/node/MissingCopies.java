@@ -4,9 +4,9 @@ import io.cutwatch.ledger.LedgerView;
 import io.cutwatch.ledger.Run;
 import io.cutwatch.node.histories.Histories;
 import io.cutwatch.node.waiting.Threads;
+import io.cutwatch.store.Store;
 import io.cutwatch.store.StoreStatus;
 import io.cutwatch.store.bytes.Copy;
-import io.cutwatch.wire.Message;
 import io.cutwatch.wire.Placement;
 import java.time.Duration;
 import java.util.Comparator;
@@ -25,8 +25,8 @@ import java.util.stream.Stream;
 final class MissingCopies {
   private static final int MAX_NAMED = 1_000;
 
-  /** The third copy of a page comes this much later than the two that have confirmed it. */
-  private static final Duration LAZY_COPY = Duration.ofMillis(3L * Message.Hints.LAZY_MILLIS);
+  /** The third copy of a page may come this much later than the two that have confirmed it. */
+  private static final Duration LAZY_COPY = Duration.ofMillis(3 * Store.TICK_MILLIS);
 
   private final LedgerView ledger;
   private final StoreStatus store;

@@ -2,18 +2,12 @@ package io.cutwatch.shipper;
 
 /** A stream on its way to one store. Each keeps its own place, so a slow one holds up no other. */
 final class Delivery {
-  /** When the store is sent new pages. */
-  enum Mode {
-    PROMPT,
-    LAZY,
-    /** As lazy, but only once it has synced all that it was sent, so slow stores get little. */
-    ON_TRIAL
-  }
-
   private static final long NOTHING_AWAITED = Long.MAX_VALUE;
 
   final StoreLink link;
-  Mode mode = Mode.LAZY;
+
+  /** It gets pages only once it has synced all that it was sent, so slow stores get little. */
+  boolean onTrial;
 
   /** Until the store does, it is sent nothing. */
   boolean knowsRun;
@@ -37,7 +31,7 @@ final class Delivery {
   }
 
   boolean takesPages() {
-    return knowsRun && (mode != Mode.ON_TRIAL || held >= awaited);
+    return knowsRun && (!onTrial || held >= awaited);
   }
 
   /** Some pages are due that the store does not hold. */
@@ -48,6 +42,11 @@ final class Delivery {
   void progressed(long nowHeld, long nowMillis) {
     link.progressed(waitMillis(nowMillis), nowMillis);
     held = nowHeld;
+    excuse();
+  }
+
+  /** Whatever holds up the stream, it is not this store. */
+  void excuse() {
     awaitingSinceMillis = NOTHING_AWAITED;
   }
 

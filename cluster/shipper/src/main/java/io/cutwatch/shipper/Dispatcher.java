@@ -24,6 +24,7 @@ public final class Dispatcher {
   /**
    * The world, as a shipper sees it.
    *
+   * @param wake asks for a call of {@link #tick} before its time
    * @param streamNumbers random, since no two streams may share a number
    * @param windowBytes the most memory for pages that are not yet confirmed
    * @param endedKept so many ended histories of a run stay open, so that a quick restart is seen at
@@ -33,6 +34,7 @@ public final class Dispatcher {
       Clock clock,
       Spools spools,
       Link.Dialer dialer,
+      Runnable wake,
       LongSupplier streamNumbers,
       int windowBytes,
       int endedKept) {}
@@ -44,6 +46,7 @@ public final class Dispatcher {
   final String host;
   final String project;
   final Clock clock;
+  final Runnable wake;
   final Requests requests;
   final Views views;
   final Registration registration;
@@ -65,6 +68,7 @@ public final class Dispatcher {
   private boolean viewHandled;
   private boolean stopping;
   private boolean hasShipped;
+  private boolean verdictWaits;
 
   /**
    * A majority has confirmed the view since the host registered. Any leave is then in that view, or
@@ -86,6 +90,7 @@ public final class Dispatcher {
     this.host = host;
     this.project = project;
     clock = world.clock();
+    wake = world.wake();
     timetable = new Timetable(clock, budget);
     spools = world.spools();
     spoolTrouble = new Warnings(clock);
@@ -111,8 +116,9 @@ public final class Dispatcher {
   }
 
   /**
-   * Sends each store one frame, or more if it is behind, and does whatever else is due. It runs
-   * with cold caches, so its usual path makes few calls and no lambda: see journal/bare-tick.md.
+   * Sends one frame, or more if it is behind or some store fails, and does whatever else is due. It
+   * runs with cold caches, so its usual path makes few calls and no lambda: see
+   * journal/bare-tick.md.
    *
    * @return the milliseconds until it should be called again
    */
@@ -125,7 +131,8 @@ public final class Dispatcher {
       answerRollCalls();
     }
     clockWatch.tick(views.current(), placement.stores());
-    boolean awaited = discover() || stopping;
+    verdictWaits = discover();
+    boolean awaited = verdictWaits || stopping;
     if (timetable.takeTick() || awaited || streams.haveBacklog() || !hasShipped) {
       ship(awaited, now);
     }
@@ -141,6 +148,7 @@ public final class Dispatcher {
     if (hurried) {
       stir();
     }
+    router.listen(hurried, now);
     return timetable.millisUntilNextCall(hurried);
   }
 
@@ -153,18 +161,18 @@ public final class Dispatcher {
     timetable.stir(clock.millis());
   }
 
-  /** Opens new spools, and returns whether a verdict waits for bytes that are in no page yet. */
+  /** Opens new spools, and returns whether a verdict waits for bytes to be confirmed. */
   private boolean discover() {
-    boolean owesPages = false;
+    boolean awaited = false;
     for (RunShipping run : intake.runs()) {
-      owesPages |= run.owesPages();
+      awaited |= run.awaitsConfirmation();
       try {
         run.discover(false);
       } catch (IOException e) {
         noteTrouble(e);
       }
     }
-    return owesPages;
+    return awaited;
   }
 
   private void ship(boolean awaited, long now) {
@@ -178,10 +186,9 @@ public final class Dispatcher {
     }
     // Only now, since the clock may have been set while it wrote.
     Set<String> held = clockWatch.heldRuns();
-    boolean lazyToo = timetable.takeLazyTurn();
     for (StreamWriter stream : streams.all()) {
       if (!held.contains(stream.id.run())) {
-        stream.send(lazyToo, awaited, now);
+        stream.send(awaited, now);
       }
     }
     for (StoreLink link : router.links()) {
@@ -216,7 +223,7 @@ public final class Dispatcher {
       lengthReports.advance(view);
     }
     router.connect();
-    if (streams.removeDone()) {
+    if (streams.removeDone() || router.hasForgiven(now)) {
       routeSoon();
     }
     timetable.follow(clockWatch.offset());
@@ -333,8 +340,23 @@ public final class Dispatcher {
   void note(StoreLink from, List<Message.Position> positions) {
     long now = clock.millis();
     for (Message.Position position : positions) {
-      streams.note(from, position, placement, now);
+      StreamWriter stream = streams.find(position.stream());
+      if (stream != null) {
+        stream.note(from, position, placement, now);
+      }
     }
+    if (verdictWaits) {
+      wake.run();
+    }
+  }
+
+  void noteLull(StoreLink from, Message.Position position) {
+    StreamWriter stream = streams.find(position.stream());
+    if (stream != null && stream.noteLull(from, position.held(), clock.millis())) {
+      routeSoon();
+      wake.run();
+    }
+    note(from, List.of(position));
   }
 
   void routeSoon() {

@@ -1,9 +1,5 @@
 package io.cutwatch.shipper;
 
-import static io.cutwatch.shipper.Delivery.Mode.LAZY;
-import static io.cutwatch.shipper.Delivery.Mode.ON_TRIAL;
-import static io.cutwatch.shipper.Delivery.Mode.PROMPT;
-
 import io.cutwatch.wire.Address;
 import io.cutwatch.wire.ClusterView;
 import io.cutwatch.wire.Link;
@@ -12,6 +8,7 @@ import io.cutwatch.wire.Redialer;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -19,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps links to the stores that a host needs, and puts each stream on three that answer. */
 final class Router {
@@ -63,6 +61,19 @@ final class Router {
     return links().stream().anyMatch(StoreLink::isUp);
   }
 
+  /**
+   * Says which links may wake the shipper between its ticks. If it is in no hurry, that is one
+   * quiet link, so that it hears at once of a finish, or of a relay that has failed.
+   */
+  void listen(boolean hurried, long now) {
+    boolean listens = false;
+    for (StoreLink link : links()) {
+      boolean chosen = !listens && link.isQuiet(now);
+      link.setPatient(!hurried && !chosen);
+      listens |= chosen;
+    }
+  }
+
   /** Dials what is needed, and seeds too while none of that answers. */
   void connect() {
     Set<Address> wanted = new LinkedHashSet<>(needed);
@@ -87,6 +98,11 @@ final class Router {
       outdated = outdated || !stalledStores(stream, now).isEmpty();
     }
     return outdated;
+  }
+
+  /** Whether a store that had failed to relay may be tried again. */
+  boolean hasForgiven(long now) {
+    return links().stream().anyMatch(link -> link.forgive(now));
   }
 
   /** Call when members, streams or links have changed. */
@@ -151,23 +167,29 @@ final class Router {
     stream.deliveries.addAll(deliveries.values());
 
     List<Address> working = new ArrayList<>();
-    Set<Address> mirrors = new HashSet<>();
     for (Delivery delivery : stream.deliveries) {
+      Address store = delivery.link.address;
       delivery.knowsRun = delivery.knowsRun || knowsRun(delivery.link, stream.id.run());
-      if (delivery.knowsRun && !stalled.contains(delivery.link.address)) {
-        working.add(delivery.link.address);
+      if (delivery.knowsRun && !stalled.contains(store)) {
+        working.add(store);
       }
-      if (delivery.link.hints().mirroredRuns().contains(stream.id.run())) {
-        mirrors.add(delivery.link.address);
-      }
+      delivery.onTrial = stalled.contains(store) && !holders.contains(store);
     }
-    List<Address> prompt = placement.prompt(working, mirrors::contains);
-    deliveries.forEach(
-        (store, delivery) -> {
-          boolean onTrial = stalled.contains(store) && !holders.contains(store);
-          delivery.mode = prompt.contains(store) ? PROMPT : onTrial ? ON_TRIAL : LAZY;
-        });
-    settled &= working.equals(holders) && deliveries.size() == holders.size();
+    boolean allIsWell = working.equals(holders) && deliveries.size() == holders.size();
+    stream.relayThrough(allIsWell ? bestRelay(stream.deliveries) : null, now);
+    settled &= allIsWell;
+  }
+
+  /**
+   * One whose node checks little. The order is the same for all of a host's streams, so that they
+   * share a frame.
+   */
+  private @Nullable Delivery bestRelay(List<Delivery> deliveries) {
+    Comparator<StoreLink> order =
+        Comparator.comparing(StoreLink::isDistrusted)
+            .thenComparingInt(link -> link.hints().mirroredRuns())
+            .thenComparingLong(link -> Placement.score(link.address, dispatcher.host.hashCode()));
+    return deliveries.stream().min(Comparator.comparing(each -> each.link, order)).orElse(null);
   }
 
   /**

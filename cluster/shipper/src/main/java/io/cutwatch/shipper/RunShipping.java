@@ -89,11 +89,11 @@ final class RunShipping {
         && (!listed || !archiveDeleted || dispatcher.clock.millis() < listByMillis);
   }
 
-  /** Whether the host's list waits for bytes that are in no page yet. */
-  boolean owesPages() {
+  /** Whether the host's list waits for bytes to be confirmed. */
+  boolean awaitsConfirmation() {
     return lengthsAtFinish != null
         && lengthsAtFinish.entrySet().stream()
-            .anyMatch(entry -> entry.getKey().paged() < entry.getValue());
+            .anyMatch(entry -> entry.getKey().confirmed() < entry.getValue());
   }
 
   /** Whether some spools are not yet open, and so neither shipped nor known. */

@@ -28,7 +28,6 @@ public final class Shipper implements AutoCloseable {
   private final Runnable unlock;
   private final Transport transport;
   private final Dispatcher dispatcher;
-  private final Runnable tick = this::tick;
   private final CompletableFuture<Boolean> ready = new CompletableFuture<>();
   private final CompletableFuture<Boolean> retired = new CompletableFuture<>();
   private final CompletableFuture<Boolean> drained = new CompletableFuture<>();
@@ -45,17 +44,19 @@ public final class Shipper implements AutoCloseable {
       Runnable unlock) {
     this.unlock = unlock;
     transport = new Transport("shipper", credential);
+    var ticker = new Ticker(transport, this::tick);
     var world =
         new Dispatcher.Environment(
             Clock.SYSTEM,
             spools,
             transport,
+            ticker::wake,
             new SecureRandom()::nextLong,
             WINDOW_BYTES,
             ENDED_KEPT);
     dispatcher =
         new Dispatcher(Projects.hostName(project, host), project, stores, onlyRun, budget, world);
-    transport.execute(tick);
+    ticker.wake();
   }
 
   /** Returns at once, and keeps trying while the cluster is unreachable. */
@@ -114,16 +115,21 @@ public final class Shipper implements AutoCloseable {
     stores.forEach(store -> Credential.requireBeyondLoopback(store, credential));
   }
 
-  private void tick() {
+  private long tick() {
     try {
-      transport.doze(dispatcher.tick(), tick);
+      return stopped.isDone() ? Integer.MAX_VALUE : tickAndTell();
     } catch (RuntimeException | Error e) {
       LOG.error("The shipper has stopped", e);
       stopped.completeExceptionally(e);
       ready.complete(false);
       retired.complete(false);
       drained.complete(false);
+      return 0;
     }
+  }
+
+  private long tickAndTell() {
+    long millis = dispatcher.tick();
     if (dispatcher.isReady()) {
       ready.complete(true);
     }
@@ -133,6 +139,7 @@ public final class Shipper implements AutoCloseable {
     if (dispatcher.isDrained()) {
       drained.complete(true);
     }
+    return millis;
   }
 
   /** Waits until the cluster has answered and, unless it ships only one run, knows this host. */

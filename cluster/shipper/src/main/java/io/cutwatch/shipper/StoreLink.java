@@ -6,6 +6,7 @@ import io.cutwatch.wire.DialledLink;
 import io.cutwatch.wire.Link;
 import io.cutwatch.wire.MalformedException;
 import io.cutwatch.wire.Message;
+import io.cutwatch.wire.Message.Pages.Handling;
 import io.cutwatch.wire.Stretch;
 import io.cutwatch.wire.ViewParts;
 import java.util.ArrayList;
@@ -15,11 +16,16 @@ import org.jspecify.annotations.Nullable;
 /** One link to one store. The pages of a tick go in one frame. */
 final class StoreLink extends DialledLink {
   private static final int FRAME_BYTES = 128 << 10;
+  private static final long QUIET_MILLIS = 1_000;
+  private static final long DISTRUST_MILLIS = 30_000;
+  private static final long TRUSTED = Long.MAX_VALUE;
 
   private final Dispatcher dispatcher;
   private List<Stretch> queued = new ArrayList<>();
   private int queuedBytes;
-  private boolean pressing;
+  private Handling handling = Handling.PLAIN;
+  private long sentPagesAtMillis = Long.MIN_VALUE;
+  private long distrustedUntilMillis = TRUSTED;
   private final ViewParts viewParts = new ViewParts();
   private Message.Hints hints = Message.Hints.FIRST;
   private @Nullable String cluster;
@@ -31,7 +37,6 @@ final class StoreLink extends DialledLink {
   StoreLink(Dispatcher dispatcher, Link.Dialer dialer, Address address) {
     super(dialer, address);
     this.dispatcher = dispatcher;
-    link.bePatient(); // Nothing is done about its news before the next tick anyway.
     link.send(dispatcher.registration.greeting());
   }
 
@@ -48,10 +53,13 @@ final class StoreLink extends DialledLink {
     } else if (message instanceof Message.View shown && shown.view().cluster().equals(cluster)) {
       view = viewParts.join(shown);
       dispatcher.views.received(view);
+      dispatcher.wake.run();
     } else if (message instanceof Message.Runs part) {
       viewParts.add(part);
     } else if (message instanceof Message.Positions positions) {
       dispatcher.note(this, positions.positions());
+    } else if (message instanceof Message.Lull lull) {
+      dispatcher.noteLull(this, lull.position());
     } else if (message instanceof Message.Hints latest) {
       hints = latest;
       dispatcher.routeSoon();
@@ -60,14 +68,18 @@ final class StoreLink extends DialledLink {
       close();
     } else if (message instanceof Message.Reply reply) {
       dispatcher.views.replied(reply, this);
+      dispatcher.wake.run();
     } else {
       throw new MalformedException("a store may not send " + message.getClass().getSimpleName());
     }
   }
 
   /** Call {@link #flush} before the pages' arrays are used again. */
-  void queue(Stretch stretch, int bytes, boolean presses) {
-    pressing |= presses;
+  void queue(Stretch stretch, int bytes, Handling wanted) {
+    if (handling != wanted) {
+      flush();
+      handling = wanted;
+    }
     queued.add(stretch);
     queuedBytes += bytes;
     if (queuedBytes >= FRAME_BYTES) {
@@ -79,11 +91,36 @@ final class StoreLink extends DialledLink {
     if (!queued.isEmpty()) {
       link.send(
           new Message.Pages(
-              queued, dispatcher.clock.wallMicros(), dispatcher.views.epoch(), pressing));
-      pressing = false;
+              queued, dispatcher.clock.wallMicros(), dispatcher.views.epoch(), handling));
+      sentPagesAtMillis = dispatcher.clock.millis();
       queued = new ArrayList<>();
       queuedBytes = 0;
     }
+  }
+
+  /** Whether it has had no pages for a while, so that its store has little to say. */
+  boolean isQuiet(long nowMillis) {
+    return isUp() && sentPagesAtMillis < nowMillis - QUIET_MILLIS;
+  }
+
+  void setPatient(boolean patient) {
+    link.setPatient(patient);
+  }
+
+  /** Pages that it was to relay have not arrived. */
+  void distrust(long nowMillis) {
+    distrustedUntilMillis = nowMillis + DISTRUST_MILLIS;
+  }
+
+  boolean isDistrusted() {
+    return distrustedUntilMillis != TRUSTED;
+  }
+
+  /** Returns whether its distrust has just ended. */
+  boolean forgive(long nowMillis) {
+    boolean ends = nowMillis >= distrustedUntilMillis;
+    distrustedUntilMillis = ends ? TRUSTED : distrustedUntilMillis;
+    return ends;
   }
 
   /** The store has synced more, after so long a wait. */

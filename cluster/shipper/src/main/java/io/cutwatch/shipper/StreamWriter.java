@@ -2,6 +2,7 @@ package io.cutwatch.shipper;
 
 import io.cutwatch.wire.MalformedException;
 import io.cutwatch.wire.Message;
+import io.cutwatch.wire.Message.Pages.Handling;
 import io.cutwatch.wire.Page;
 import io.cutwatch.wire.PageBuilder;
 import io.cutwatch.wire.PageCursor;
@@ -26,6 +27,9 @@ final class StreamWriter {
 
   /** With this part of its share in memory, it does not wait for its turn to be acknowledged. */
   private static final int PRESSING_PART = 8;
+
+  /** Whatever makes a stream go to each store directly is likely to come again so soon. */
+  private static final long DIRECT_MILLIS = 500;
 
   final StreamId id;
   final List<Delivery> deliveries = new ArrayList<>(Placement.COPIES);
@@ -54,7 +58,14 @@ final class StreamWriter {
   private long shareBytes;
   private int turn;
   private long pagedInTurn;
-  private boolean overdue;
+
+  /** The store that can pass its pages on to the others. Null unless they are all well. */
+  private @Nullable Delivery relay;
+
+  /** Until then each store is sent the pages itself. */
+  private long directUntilMillis;
+
+  private boolean relaying;
   private boolean backlog;
 
   StreamWriter(StreamId id, Spools.Run spools, PagePool pool, Warnings warnings) {
@@ -124,7 +135,7 @@ final class StreamWriter {
     backlog = unvisited > 0;
   }
 
-  /** Whether its last tick left bytes in the spools, or pages that a prompt store should have. */
+  /** Whether its last tick left bytes in the spools, or pages that its stores should have. */
   boolean hasBacklog() {
     return backlog;
   }
@@ -156,43 +167,56 @@ final class StreamWriter {
    *
    * @param awaited somebody waits for these pages to be confirmed
    */
-  void send(boolean lazyToo, boolean awaited, long nowMillis) {
+  void send(boolean awaited, long nowMillis) {
     boolean pressing = awaited || keptBytes > shareBytes / PRESSING_PART;
+    if (pressing) {
+      goDirect(nowMillis);
+    }
+    relaying = relay != null && nowMillis >= directUntilMillis;
+    for (int i = 0; i < deliveries.size(); i++) {
+      relaying &= deliveries.get(i).held > 0; // Only then does it know whom to tell of a lull.
+    }
+    Handling handling = pressing ? Handling.PRESSING : relaying ? Handling.RELAY : Handling.PLAIN;
+    int lagging = 0;
     for (int i = 0; i < deliveries.size(); i++) {
       Delivery delivery = deliveries.get(i);
       delivery.sent = Math.max(delivery.sent, first);
-      boolean due =
-          delivery.mode == Delivery.Mode.PROMPT || lazyToo || overdue || keptBytes > shareBytes / 4;
-      if (due && (delivery.sent < first + pages.size() || delivery.held < delivery.awaited)) {
+      boolean bypassed = isBypassed(delivery);
+      if (bypassed
+          ? confirmed < end()
+          : delivery.sent < end() || delivery.held < delivery.awaited) {
         delivery.await(nowMillis);
       }
-      due &= delivery.takesPages();
-      while (due && delivery.sent < first + pages.size() && delivery.link.isWritable()) {
-        int from = (int) (delivery.sent - first);
-        int to = from;
-        int bytes = 0;
-        while (to < pages.size() && bytes < pool.windowBytes / PAGES_PER_WINDOW) {
-          bytes += pages.get(to++).length();
-        }
-        delivery.link.queue(
-            new Stretch(id, confirmed, delivery.sent, List.copyOf(pages.subList(from, to))),
-            bytes,
-            pressing);
-        delivery.sent = first + to;
-        delivery.awaited = delivery.sent;
+      if (!bypassed && delivery.takesPages()) {
+        sendTo(delivery, handling);
+        lagging += delivery.sent < end() ? 1 : 0;
       }
-      backlog |=
-          due && delivery.mode == Delivery.Mode.PROMPT && delivery.sent < first + pages.size();
     }
-    overdue = false;
+    // One slow store is no reason to hurry, unless all pages go through it.
+    backlog |= lagging > (relaying || deliveries.size() < Placement.COPIES ? 0 : 1);
+  }
+
+  private void sendTo(Delivery delivery, Handling handling) {
+    while (delivery.sent < end() && delivery.link.isWritable()) {
+      int from = (int) (delivery.sent - first);
+      int to = from;
+      int bytes = 0;
+      while (to < pages.size() && bytes < pool.windowBytes / PAGES_PER_WINDOW) {
+        bytes += pages.get(to++).length();
+      }
+      List<Page> some =
+          to == from + 1 ? List.of(pages.get(from)) : List.copyOf(pages.subList(from, to));
+      delivery.link.queue(new Stretch(id, confirmed, delivery.sent, some), bytes, handling);
+      delivery.sent = first + to;
+      delivery.awaited = delivery.sent;
+    }
   }
 
   /** Confirms the stream as far as two stores that are apart have it, or one says so. */
   void note(StoreLink from, Message.Position position, Placement placement, long nowMillis) {
-    if (Math.max(position.held(), position.confirmed()) > first + pages.size()) {
+    if (Math.max(position.held(), position.confirmed()) > end()) {
       throw new MalformedException("a store has pages that were never written");
     }
-    overdue |= position.isOverdue() && from.hints().mirroredRuns().contains(id.run());
     long upTo = position.confirmed();
     for (Delivery delivery : deliveries) {
       if (delivery.link == from && position.held() > delivery.held) {
@@ -203,7 +227,50 @@ final class StreamWriter {
         upTo = Math.max(upTo, Math.min(position.held(), delivery.held));
       }
     }
+    for (int i = 0; i < deliveries.size() && upTo > confirmed; i++) {
+      if (isBypassed(deliveries.get(i))) {
+        deliveries.get(i).excuse();
+      }
+    }
     confirmed = Math.max(confirmed, upTo);
+  }
+
+  /** Takes a store's word that pages have stopped coming. Returns whether the relay has failed. */
+  boolean noteLull(StoreLink from, long held, long nowMillis) {
+    for (Delivery delivery : deliveries) {
+      if (delivery.link == from && isBypassed(delivery)) {
+        delivery.excuse();
+      }
+    }
+    // The word may have crossed the last page.
+    if (!relaying || relay == null || held >= end() - 1) {
+      return false;
+    }
+    relay.link.distrust(nowMillis);
+    goDirect(nowMillis);
+    backlog = true;
+    return true;
+  }
+
+  void relayThrough(@Nullable Delivery store, long nowMillis) {
+    if (store != relay || store == null) {
+      relay = store;
+      goDirect(nowMillis);
+    }
+  }
+
+  private void goDirect(long nowMillis) {
+    relaying = false;
+    directUntilMillis = nowMillis + DIRECT_MILLIS;
+  }
+
+  /** Whether another store is to bring it the pages. */
+  private boolean isBypassed(Delivery delivery) {
+    return relaying && delivery != relay;
+  }
+
+  private long end() {
+    return first + pages.size();
   }
 
   /** The release waits for a tick, when the shipments are in the cache anyway. */
@@ -244,7 +311,7 @@ final class StreamWriter {
     long upTo = confirmed;
     for (int i = 0; i < deliveries.size() && keptBytes <= shareBytes / 2; i++) {
       Delivery delivery = deliveries.get(i);
-      upTo = delivery.takesPages() ? Math.min(upTo, delivery.sent) : upTo;
+      upTo = delivery.takesPages() && !isBypassed(delivery) ? Math.min(upTo, delivery.sent) : upTo;
     }
     if (upTo > first) {
       List<Page> dropped = pages.subList(0, (int) (upTo - first));

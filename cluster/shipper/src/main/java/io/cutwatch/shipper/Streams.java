@@ -1,7 +1,6 @@
 package io.cutwatch.shipper;
 
 import io.cutwatch.wire.Clock;
-import io.cutwatch.wire.Message;
 import io.cutwatch.wire.PageBuilder;
 import io.cutwatch.wire.Placement;
 import io.cutwatch.wire.StreamId;
@@ -10,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** The streams of a host: one for each group of histories of each run. */
 final class Streams {
@@ -85,12 +85,13 @@ final class Streams {
     return false;
   }
 
-  void note(StoreLink from, Message.Position position, Placement placement, long nowMillis) {
+  @Nullable StreamWriter find(StreamId id) {
     for (StreamWriter stream : all()) {
-      if (stream.id.equals(position.stream())) {
-        stream.note(from, position, placement, nowMillis);
+      if (stream.id.equals(id)) {
+        return stream;
       }
     }
+    return null;
   }
 
   private static Group groupOf(Shipment shipment) {

@@ -2,7 +2,6 @@ package io.cutwatch.shipper;
 
 import io.cutwatch.model.ClockOffset;
 import io.cutwatch.wire.Clock;
-import io.cutwatch.wire.Message;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +23,6 @@ final class Timetable {
   private final long tickMillis;
   private long lagMicros;
   private long tickAtMillis;
-  private long lastLazyTurn;
   private long stirredAtMillis;
   private long upkeptAtMillis = -MOST_UPKEEP_MILLIS;
 
@@ -43,13 +41,6 @@ final class Timetable {
     long before = tickAtMillis;
     tickAtMillis = Math.floorDiv(arrivalMillis() + EARLY_MILLIS, tickMillis) * tickMillis;
     return tickAtMillis != before;
-  }
-
-  /** Whether the third copy has become due since the last call. */
-  boolean takeLazyTurn() {
-    long before = lastLazyTurn;
-    lastLazyTurn = tickAtMillis / Message.Hints.LAZY_MILLIS;
-    return lastLazyTurn != before;
   }
 
   long millisUntilNextCall(boolean hurried) {

@@ -8,6 +8,7 @@ import io.cutwatch.wire.ClusterView;
 import io.cutwatch.wire.HostRequest;
 import io.cutwatch.wire.Link;
 import io.cutwatch.wire.Message;
+import io.cutwatch.wire.Message.Pages.Handling;
 import io.cutwatch.wire.PageCursor;
 import io.cutwatch.wire.Stretch;
 import java.util.ArrayList;
@@ -31,6 +32,7 @@ class DispatcherTest implements Clock {
     final List<Message.Pages> frames = new ArrayList<>();
     final List<HostRequest> requests = new ArrayList<>();
     long lastRequestId;
+    boolean patient;
 
     TestLink(Handler handler) {
       this.handler = handler;
@@ -55,6 +57,11 @@ class DispatcherTest implements Clock {
     public void setReading(boolean reading) {}
 
     @Override
+    public void setPatient(boolean wanted) {
+      patient = wanted;
+    }
+
+    @Override
     public void close() {}
 
     Stretch last() {
@@ -65,6 +72,7 @@ class DispatcherTest implements Clock {
   private final Map<String, TestLink> links = new TreeMap<>();
   private Dispatcher shipper;
   private long nowMillis;
+  private int wakes;
   private DelayBudget budget = DelayBudget.LEAST;
 
   @BeforeEach
@@ -72,7 +80,7 @@ class DispatcherTest implements Clock {
     List<RecordedHistory> histories =
         LongStream.range(0, 100)
             .mapToObj(
-                i -> new RecordedHistory(4 * i, "p" + i, new byte[10_000], micros -> nowMillis))
+                i -> new RecordedHistory(4 * i, "p" + i, new byte[100_000], micros -> nowMillis))
             .toList();
     startShipper(histories);
     ticks(9);
@@ -99,7 +107,7 @@ class DispatcherTest implements Clock {
         (to, handler) -> links.computeIfAbsent(to.host(), name -> new TestLink(handler));
     var world =
         new Dispatcher.Environment(
-            this, new RecordedSpools(RUN, histories), dialer, () -> 1, 16 << 20, 1);
+            this, new RecordedSpools(RUN, histories), dialer, () -> wakes++, () -> 1, 16 << 20, 1);
     shipper =
         new Dispatcher(
             "host",
@@ -113,7 +121,7 @@ class DispatcherTest implements Clock {
     for (String name : STORES) {
       from(name, new Message.Welcome("cluster", name));
       from(name, new Message.View(new ClusterView("cluster", 1, members, List.of(run))));
-      from(name, new Message.Hints(name.equals("c") ? List.of() : List.of(RUN), 100));
+      from(name, new Message.Hints(name.equals("c") ? 0 : 1, 100));
     }
   }
 
@@ -147,11 +155,49 @@ class DispatcherTest implements Clock {
   }
 
   @Test
-  void twoStoresGetAFrameAtEachTickAndTheThirdNowAndThen() {
-    ticks(20);
+  void aSettledHostSendsOneFrameATickToTheStoreThatChecksLeast() {
+    settle();
+    confirmedTicks(20);
 
-    assertThat(links.values().stream().map(link -> link.frames.size())).containsExactly(20, 20, 2);
-    assertThat(to("c").last().end()).isEqualTo(to("a").last().end());
+    assertThat(frameCounts()).containsExactly(0, 0, 20);
+    assertThat(to("c").frames).allMatch(frame -> frame.handling() == Handling.RELAY);
+  }
+
+  @Test
+  void onlyOneQuietLinkWakesASettledHost() {
+    settle();
+
+    assertThat(links.values())
+        .filteredOn(link -> !link.patient)
+        .singleElement()
+        .isNotSameAs(to("c"));
+    beginLeaveOfC();
+    assertThat(wakes).isOne();
+  }
+
+  private void settle() {
+    confirmedTicks(200);
+    links.values().forEach(link -> link.frames.clear());
+    wakes = 0;
+  }
+
+  /** Each store that gets a frame answers that all is confirmed. */
+  private void confirmedTicks(int count) {
+    for (int i = 0; i < count; i++) {
+      List<Integer> before = frameCounts();
+      ticks(1);
+      for (String name : STORES) {
+        if (to(name).frames.size() > before.get(STORES.indexOf(name))) {
+          Stretch last = to(name).last();
+          var all = new Message.Position(last.stream(), last.end(), last.end());
+          from(name, new Message.Positions(List.of(all)));
+        }
+      }
+    }
+  }
+
+  private List<Integer> frameCounts() {
+    return links.values().stream().map(link -> link.frames.size()).toList();
   }
 
   @Test
@@ -162,7 +208,7 @@ class DispatcherTest implements Clock {
     ticks(4);
 
     assertThat(nowMillis - startMillis).isEqualTo(200);
-    assertThat(links.values().stream().map(link -> link.frames.size())).containsExactly(4, 4, 2);
+    assertThat(links.values().stream().map(link -> link.frames.size())).containsExactly(4, 4, 4);
   }
 
   @Test
@@ -197,23 +243,47 @@ class DispatcherTest implements Clock {
   }
 
   @Test
-  void theThirdStoreStepsInAtOnceForAStreamThatAMirrorFindsOverdue() {
-    ticks(2);
-    long end = to("a").last().end();
-    from(
-        "a",
-        new Message.Positions(
-            List.of(new Message.Position(to("a").last().stream(), end, end - 1))));
+  void aLullThatHasCrossedOnePageChangesNothing() {
+    settle();
     ticks(1);
-    assertThat(to("c").frames).isEmpty();
+    lullAt("a", to("c").last().first());
+    confirmedTicks(5);
 
-    from(
-        "a",
-        new Message.Positions(
-            List.of(new Message.Position(to("a").last().stream(), end + 1, end - 1))));
+    assertThat(frameCounts()).containsExactly(0, 0, 6);
+  }
+
+  @Test
+  void aStoreThatLacksTwoPagesGetsThemAtOnceAndAnotherRelaysFromThenOn() {
+    settle();
     ticks(2);
+    long lacked = to("c").last().first() - 1;
+    lullAt("a", lacked);
+    assertThat(wakes).isOne();
+    shipper.tick();
 
-    assertThat(to("c").frames).hasSize(1);
+    assertThat(to("a").frames.get(0).stretches().get(0).first()).isLessThanOrEqualTo(lacked);
+    assertThat(to("b").last().end()).isEqualTo(to("c").last().end());
+    settle();
+    confirmedTicks(20);
+    assertThat(frameCounts()).containsExactlyInAnyOrder(0, 0, 20).endsWith(0);
+
+    confirmedTicks(4_000);
+    settle();
+    confirmedTicks(20);
+    assertThat(frameCounts()).as("once it is forgiven").containsExactly(0, 0, 20);
+  }
+
+  private void lullAt(String store, long held) {
+    from(store, new Message.Lull(new Message.Position(to("c").last().stream(), held, held)));
+  }
+
+  @Test
+  void eachStoreGetsThePagesOnceNobodyHasSpokenForAWhile() {
+    settle();
+    ticks(45);
+
+    assertThat(to("a").last().end()).isEqualTo(to("c").last().end());
+    assertThat(to("b").last().end()).isEqualTo(to("c").last().end());
   }
 
   /** It lags or has been restored, and would give the pages to the next run of that name. */

@@ -34,7 +34,7 @@ final class FollowedStore extends DialledLink {
   /** After this long without an answer, another peer may be asked for the same pages. */
   private static final long HEDGE_MILLIS = 40;
 
-  /** For this long after a shipper last added to a stream, the rest is taken to be on its way. */
+  /** For this long after pages last came unasked, the rest is taken to be on its way. */
   private static final long SHIPPER_GRACE_MILLIS = 150;
 
   private static final long FETCH_TIMEOUT_MILLIS = 10_000;
@@ -70,6 +70,9 @@ final class FollowedStore extends DialledLink {
     } else if (message instanceof Message.Positions positions) {
       positions.positions().forEach(this::note);
       fetchPages();
+      store.flush(); // What is confirmed makes room.
+    } else if (message instanceof Message.Relayed relayed) {
+      takeRelayed(relayed);
     } else if (message instanceof Message.Holdings holdings) {
       if (!store.catalog.isDeleted(holdings.run())) {
         Partition partition = store.catalog.partition(holdings.run(), holdings.group());
@@ -149,7 +152,8 @@ final class FollowedStore extends DialledLink {
         ahead.stream()
             .filter(
                 stream ->
-                    now >= stream.fetchAgainAtMillis && stream.shippedAtMillis < shippedBefore)
+                    now >= stream.fetchAgainAtMillis
+                        && stream.arrivals.lastMillis() < shippedBefore)
             .filter(stream -> isWanted(stream.partition) && stream.heldBy(this) > stream.next())
             // One answer may not serve them all, so those that have waited longest come first.
             .sorted(Comparator.comparingLong(stream -> stream.fetchedAtMillis))
@@ -165,6 +169,18 @@ final class FollowedStore extends DialledLink {
                   .map(stream -> new Message.Position(stream.id, stream.next(), 0))
                   .toList()));
     }
+  }
+
+  /** Pages that would leave a hole are dropped, and fetched together with those before them. */
+  private void takeRelayed(Message.Relayed relayed) {
+    for (Stretch stretch : store.takesRelayedPages() ? relayed.stretches() : List.<Stretch>of()) {
+      Stream stream = store.catalog.findStream(stretch.stream());
+      if (stream != null && stretch.first() <= stream.next() && isWanted(stream.partition)) {
+        store.accept(stream, stretch, relayed.epoch(), stream.partition.belongsHere);
+        stream.arrivals.came(store.clock.millis());
+      }
+    }
+    store.shippers.relayedPagesCame();
   }
 
   private void accept(List<Stretch> stretches, long epoch) {

@@ -11,6 +11,7 @@ import io.cutwatch.wire.Page;
 import io.cutwatch.wire.PageBuilder;
 import io.cutwatch.wire.Placement;
 import io.cutwatch.wire.Stretch;
+import io.cutwatch.wire.Transport;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -27,6 +28,7 @@ final class FollowerSession implements Link.Handler {
   static final int MAX_OPEN_FETCHES = 64;
 
   private static final int MAX_ITEMS_PER_MESSAGE = 1_000;
+  private static final int MOST_STRETCH_HEADER_BYTES = 1_000;
   private static final int MAX_PAGE_BYTES_PER_ANSWER = 1 << 20;
 
   /** A follower that keeps asking but does not read would fill this store's memory. */
@@ -176,6 +178,24 @@ final class FollowerSession implements Link.Handler {
     for (int from = 0; from < items.size(); from += perMessage) {
       int to = Math.min(items.size(), from + perMessage);
       link.send(message.apply(to - from == items.size() ? items : items.subList(from, to)));
+    }
+  }
+
+  /** Passes on what shippers have just sent. If it cannot, the follower will ask for the pages. */
+  void relay(List<Stretch> stretches) {
+    List<Stretch> wanted = new ArrayList<>(stretches.size());
+    long bytes = 0;
+    for (Stretch stretch : stretches) {
+      Stream stream = store.catalog.findStream(stretch.stream());
+      if (stream != null && isConcerned(stream.partition) && mayServe(stream)) {
+        bytes += stretch.bytes() + MOST_STRETCH_HEADER_BYTES;
+        if (bytes < Transport.MAX_FRAME_BYTES / 2) {
+          wanted.add(stretch);
+        }
+      }
+    }
+    if (!wanted.isEmpty() && link.isWritable()) {
+      link.send(new Message.Relayed(wanted, store.epoch()));
     }
   }
 

@@ -107,7 +107,7 @@ final class Gate {
           throw new MalformedException("pages of over " + Message.MAX_RUNS + " unknown runs");
         }
       }
-      return new Message.Pages(known, pages.sentMicros(), pages.epoch(), pages.pressing());
+      return new Message.Pages(known, pages.sentMicros(), pages.epoch(), pages.handling());
     }
 
     boolean isValid() {

@@ -86,11 +86,6 @@ final class Repairer {
     return List.copyOf(mirroredRuns);
   }
 
-  /** As many of them as a message may name. */
-  List<String> someMirroredRuns() {
-    return mirroredRuns.stream().limit(Message.MAX_RUNS).toList();
-  }
-
   /** Has it hear of these groups too, though they do not belong here. */
   void followGroups(List<Integer> groups) {
     if (!groups.equals(surplusGroups)) {

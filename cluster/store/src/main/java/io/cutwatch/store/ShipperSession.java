@@ -5,6 +5,7 @@ import io.cutwatch.wire.HostRequest;
 import io.cutwatch.wire.Link;
 import io.cutwatch.wire.MalformedException;
 import io.cutwatch.wire.Message;
+import io.cutwatch.wire.Message.Pages.Handling;
 import io.cutwatch.wire.Page;
 import io.cutwatch.wire.StreamId;
 import io.cutwatch.wire.Stretch;
@@ -42,7 +43,7 @@ final class ShipperSession implements Link.Handler {
   ShipperSession(Store store, Link link, Message.Ship greeting) {
     this.store = store;
     this.link = link;
-    link.bePatient();
+    link.setPatient(true);
     host = greeting.host();
     project = greeting.project();
     spoolIds = greeting.spoolIds();
@@ -65,6 +66,8 @@ final class ShipperSession implements Link.Handler {
   }
 
   private void accept(Message.Pages pages, Page.Transit transit) {
+    boolean relays = pages.handling() == Handling.RELAY;
+    boolean unsynced = false;
     List<Stretch> stretches = pages.stretches();
     for (int i = 0; i < stretches.size(); i++) {
       Stretch stretch = stretches.get(i).after(transit);
@@ -74,11 +77,20 @@ final class ShipperSession implements Link.Handler {
         if (stream.next() < stretch.end()) {
           throw new MalformedException("a shipper left out pages that are not confirmed");
         }
-        stream.shippedAtMillis = store.clock.millis();
+        stream.shipped = stretch.end();
+        stream.arrivals.came(store.clock.millis());
+        stream.arrivals.shipper = relays ? null : link;
         streams.put(stream.id, stream);
+        unsynced |= stream.synced < stream.shipped;
+        if (relays && !stretch.pages().isEmpty()) {
+          store.shippers.relaySoon(stretch);
+        }
       }
     }
-    pressing = pages.pressing();
+    pressing = pages.handling() == Handling.PRESSING;
+    if (!unsynced) {
+      synced(); // They had been relayed.
+    }
     store.shippers.pagesCame();
   }
 
@@ -93,20 +105,10 @@ final class ShipperSession implements Link.Handler {
     }
   }
 
-  /** With {@code watchful}, it tells at once of a stream for which the third store must step in. */
-  void synced(boolean watchful) {
-    if (pressing || (watchful && hasOverdueStream())) {
+  void synced() {
+    if (pressing) {
       acknowledge();
     }
-  }
-
-  private boolean hasOverdueStream() {
-    for (Stream stream : streams.values()) {
-      if (stream.partition.run.mirror != null && stream.position().isOverdue()) {
-        return true;
-      }
-    }
-    return false;
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // The callback handles both outcomes.
@@ -163,7 +165,7 @@ final class ShipperSession implements Link.Handler {
           .removeIf(
               stream ->
                   stream.partition.run.deleted
-                      || Math.min(stream.synced, stream.confirmed) >= stream.next());
+                      || Math.min(stream.synced, stream.confirmed) >= stream.shipped);
     }
   }
 

@@ -3,6 +3,7 @@ package io.cutwatch.store;
 import io.cutwatch.wire.ClusterView;
 import io.cutwatch.wire.Link;
 import io.cutwatch.wire.Message;
+import io.cutwatch.wire.Stretch;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -11,27 +12,24 @@ import org.jspecify.annotations.Nullable;
 
 /** The shippers that are connected to a store, and what they are all told. */
 final class Shippers {
-  /** Each bound that the hosts pass doubles the waits below. */
+  /** Each bound that the hosts pass doubles the store's waits. */
   private static final int[] CROWDS = {16, 192};
-
-  private static final int SYNC_PATIENCE_MILLIS = 2;
-
-  /** Frames that come within this time belong to one tick. */
-  private static final int ROUND_MILLIS = 5;
 
   private final Store store;
   private final List<ShipperSession> sessions = new ArrayList<>();
+  private final Gathering fromShippers;
+  private final Gathering fromPeers;
+  private final List<Stretch> toRelay = new ArrayList<>();
   private @Nullable HostViews views;
   private Message.Hints hints = Message.Hints.FIRST;
   private int doublings;
   private boolean shown;
   private boolean reading = true;
-  private long roundAtMillis;
-  private int frames;
-  private int framesExpected = Integer.MAX_VALUE;
 
   Shippers(Store store) {
     this.store = store;
+    fromShippers = new Gathering(store.thread, store.clock, this::relay);
+    fromPeers = new Gathering(store.thread, store.clock, store::flush);
   }
 
   /** Call only after the first view. */
@@ -45,10 +43,6 @@ final class Shippers {
 
   ClusterView viewFor(String host, String project) {
     return Objects.requireNonNull(views).forHost(host, project);
-  }
-
-  int count() {
-    return sessions.size();
   }
 
   void closed(ShipperSession session) {
@@ -65,7 +59,7 @@ final class Shippers {
   void hintsChanged() {
     doublings = (int) Arrays.stream(CROWDS).filter(bound -> sessions.size() > bound).count();
     int acknowledgementMillis = Message.Hints.FIRST.acknowledgementMillis() << doublings;
-    var next = new Message.Hints(store.repairer.someMirroredRuns(), acknowledgementMillis);
+    var next = new Message.Hints(store.repairer.mirroredRuns().size(), acknowledgementMillis);
     shown &= next.equals(hints);
     hints = next;
   }
@@ -90,28 +84,37 @@ final class Shippers {
     }
   }
 
-  /**
-   * Starts the sync once as many frames have come as at the last ticks, or the rest have had a
-   * moment to. Going by the number of shippers would always wait for those that have nothing to
-   * send.
-   */
+  /** Call {@link #pagesCame} next. */
+  void relaySoon(Stretch stretch) {
+    toRelay.add(stretch);
+  }
+
   void pagesCame() {
-    long now = store.clock.millis();
-    if (now >= roundAtMillis) {
-      roundAtMillis = now + (ROUND_MILLIS << doublings);
-      // One round that was split by a delay says little of the next.
-      framesExpected = Math.min(sessions.size(), Math.max(frames, framesExpected - 1));
-      frames = 0;
+    fromShippers.frameCame(sessions.size(), doublings);
+    store.flush();
+  }
+
+  void relayedPagesCame() {
+    fromPeers.frameCame(store.followers.size(), doublings);
+    store.flush();
+  }
+
+  /** Whether more of this tick's pages are about to come, and should share a sync. */
+  boolean isGathering() {
+    return fromShippers.isOpen() || fromPeers.isOpen();
+  }
+
+  private void relay() {
+    for (int i = 0; i < store.followers.size() && !toRelay.isEmpty(); i++) {
+      store.followers.get(i).relay(toRelay);
     }
-    boolean complete = ++frames >= framesExpected;
-    store.flushAfter(complete ? 0 : SYNC_PATIENCE_MILLIS << doublings);
+    toRelay.clear();
+    store.flush();
   }
 
   void synced() {
-    // Telling a crowd would hold up the store for longer than the third copy takes to come.
-    boolean watchful = doublings < CROWDS.length;
     for (int i = 0; i < sessions.size(); i++) {
-      sessions.get(i).synced(watchful);
+      sessions.get(i).synced();
     }
   }
 

@@ -80,9 +80,7 @@ public final class Store {
   private final List<String> unknownRuns = new ArrayList<>();
   private @Nullable ClusterView view;
   private Set<String> runsInView = Set.of();
-  private boolean gathering;
   private boolean transposing;
-  private long gatherings;
   private long rounds;
   private boolean unwritable;
   private long writableAtMillis;
@@ -327,6 +325,7 @@ public final class Store {
     surplus.surveyIfDue();
     followers.forEach(FollowerSession::tellPositions);
     ageStreams();
+    catalog.streams().forEach(stream -> stream.arrivals.tellOfLull(stream, clock.millis()));
     catalog.recountUnfiled();
     transpose();
     files.step();
@@ -419,36 +418,9 @@ public final class Store {
     flush();
   }
 
-  /**
-   * Shippers tick together, so waiting a moment after the first lets one wake-up and one sync serve
-   * them all.
-   */
-  void flushAfter(long millis) {
-    if (millis == 0 && shippers.count() == 1) {
-      gathering = false;
-    } else if (millis == 0 || (!gathering && log.canFlush())) {
-      long number = gathering ? gatherings : ++gatherings;
-      gathering = true;
-      // Even with no wait, the other frames that have come are read first.
-      if (millis == 0) {
-        thread.execute(() -> endGathering(number));
-      } else {
-        thread.doze(millis, () -> endGathering(number));
-      }
-    }
-    flush();
-  }
-
-  private void endGathering(long number) {
-    if (gathering && number == gatherings) {
-      gathering = false;
-      flush();
-    }
-  }
-
   /** Starts a sync if one is needed, and stops or resumes reading from shippers. */
   void flush() {
-    if (!gathering) {
+    if (!shippers.isGathering()) {
       log.flush();
     }
     // Pages from peers are still taken when many are unconfirmed, since that is what confirms them.
@@ -458,6 +430,11 @@ public final class Store {
   /** Call once the store's thread and its workers have ended. */
   void close() {
     log.close();
+  }
+
+  /** One that cannot write takes none, so that their shippers turn to it and find a stand-in. */
+  boolean takesRelayedPages() {
+    return hasRoom() && log.problem() == null;
   }
 
   boolean hasRoom() {

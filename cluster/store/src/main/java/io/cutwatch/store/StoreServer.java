@@ -88,8 +88,9 @@ public final class StoreServer implements AutoCloseable {
 
   private void tick() {
     store.tick();
-    // At round times, so that a shipper wakes once for the acknowledgements of all its stores.
-    long pastMillis = Clock.SYSTEM.wallMicros() / 1_000 % Store.TICK_MILLIS;
+    // Pages come at round times. A little later, the tick delays none, and can tell of them all.
+    long pastMillis =
+        (Clock.SYSTEM.wallMicros() / 1_000 - Store.TICK_MILLIS / 4) % Store.TICK_MILLIS;
     thread.after(Store.TICK_MILLIS - pastMillis, this::tick);
   }
 

@@ -40,6 +40,7 @@ final class Stream {
   final StreamId id;
   final Partition partition;
   final List<Claim> claims = new ArrayList<>(2);
+  final Arrivals arrivals = new Arrivals();
 
   /** The pages before this are for this store's disk, and not only for its mirror. */
   long kept;
@@ -55,7 +56,9 @@ final class Stream {
   /** The latest epoch of those who have sent its pages. */
   long epoch;
 
-  long shippedAtMillis = Long.MIN_VALUE;
+  /** The end of the pages that its shipper has sent here itself. */
+  long shipped;
+
   long fetchedAtMillis;
   long fetchAgainAtMillis;
   boolean awaitingLog;

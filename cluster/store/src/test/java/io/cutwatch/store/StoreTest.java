@@ -14,6 +14,7 @@ import io.cutwatch.wire.ClusterView;
 import io.cutwatch.wire.Link;
 import io.cutwatch.wire.MalformedException;
 import io.cutwatch.wire.Message;
+import io.cutwatch.wire.Message.Pages.Handling;
 import io.cutwatch.wire.Page;
 import io.cutwatch.wire.PageBuilder;
 import io.cutwatch.wire.Placement;
@@ -237,29 +238,12 @@ class StoreTest {
     var stream = new StreamId(RUN, 0, 5);
     var stretch = new Stretch(stream, 0, 0, List.of(page(4, 0, 0, 1)));
 
-    shipper.received(new Message.Pages(List.of(stretch), 0, 0, true));
+    shipper.received(new Message.Pages(List.of(stretch), 0, 0, Handling.PRESSING));
     assertThat(shipperLink.sent(Message.Positions.class)).isEmpty();
     node.work();
 
     assertThat(shipperLink.sent(Message.Positions.class))
         .containsExactly(new Message.Positions(List.of(new Message.Position(stream, 1, 0))));
-  }
-
-  @Test
-  void aShipperHearsBeforeItsTurnOnlyIfTheOtherStoreIsLate() {
-    for (int number = 0; number < 3; number++) {
-      peerHolds(number);
-      ship(number, page(HISTORY, number, 1, 0));
-      node.work();
-    }
-    assertThat(shipperLink.sent(Message.Positions.class)).isEmpty();
-
-    ship(3, page(HISTORY, 3, 1, 0));
-    node.work();
-
-    assertThat(shipperLink.sent(Message.Positions.class))
-        .singleElement()
-        .matches(told -> told.positions().get(0).isOverdue());
   }
 
   @Test

@@ -16,8 +16,8 @@ public interface Link {
   /** While false, the other end's messages pile up on its side. */
   void setReading(boolean reading);
 
-  /** From now on, what arrives may wait for the end of a {@link Loop#doze}. */
-  default void bePatient() {}
+  /** While true, what arrives may wait for the end of a {@link Loop#doze}. */
+  default void setPatient(boolean patient) {}
 
   /** No message arrives after this, and {@link Handler#closed} follows. */
   void close();

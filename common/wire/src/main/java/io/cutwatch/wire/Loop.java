@@ -7,7 +7,7 @@ public interface Loop extends Executor {
   void after(long millis, Runnable task);
 
   /**
-   * As {@link #after}, but {@linkplain Link#bePatient patient} links need not wake the thread
+   * As {@link #after}, but {@linkplain Link#setPatient patient} links need not wake the thread
    * meanwhile. They are read just before the task runs. Call it on the loop's thread.
    */
   default void doze(long millis, Runnable task) {

@@ -10,9 +10,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * shipper:  Ship, then Ship, Pages, Request, SpoolUse
- *   store:  Welcome, then View, Hints, Positions, Reply
+ *   store:  Welcome, then View, Hints, Positions, Lull, Reply
  * follower: Follow, then Follow, FetchPages, FetchBytes
- *   store:  Welcome, then Positions, Holdings, AllTold, Pages, Bytes
+ *   store:  Welcome, then Positions, Holdings, AllTold, Relayed, Pages, Bytes
  * shipper:  ClockQuestion, again and again, on a link of its own
  *   store:  Welcome, then ClockAnswer
  * </pre>
@@ -55,15 +55,12 @@ public sealed interface Message {
   /**
    * What a shipper paces itself by. It changes no answer.
    *
-   * @param mirroredRuns those that the store's node reads as they come, up to {@link #MAX_RUNS}
+   * @param mirroredRuns how many the store's node reads as they come
    * @param acknowledgementMillis how often the shipper hears from the store, unless it is busy
    */
-  record Hints(List<String> mirroredRuns, int acknowledgementMillis) implements Message {
+  record Hints(int mirroredRuns, int acknowledgementMillis) implements Message {
     /** Those of a store that mirrors nothing, and has few hosts. */
-    public static final Hints FIRST = new Hints(List.of(), 100);
-
-    /** How often the copy goes that no reader waits for, unless a stream is overdue. */
-    public static final int LAZY_MILLIS = 100;
+    public static final Hints FIRST = new Hints(0, 100);
   }
 
   /** Says who answered, so that no disk is counted under two addresses or for another cluster. */
@@ -88,18 +85,34 @@ public sealed interface Message {
    *
    * @param sentMicros the shipper's wall time, which only times detections; 0 in an answer
    * @param epoch that of the sender's view
-   * @param pressing the shipper cannot go on until it hears of the sync, so it asks to at once
    */
-  record Pages(List<Stretch> stretches, long sentMicros, long epoch, boolean pressing)
+  record Pages(List<Stretch> stretches, long sentMicros, long epoch, Handling handling)
       implements Message {
+    /** What a store is to do besides keeping them. Their order is part of the protocol. */
+    public enum Handling {
+      PLAIN,
+      /** No other store has been sent them, so it passes them on. */
+      RELAY,
+      /** The shipper cannot go on until it hears of the sync, so it asks to at once. */
+      PRESSING
+    }
+
     public Pages(List<Stretch> stretches, long sentMicros, long epoch) {
-      this(stretches, sentMicros, epoch, false);
+      this(stretches, sentMicros, epoch, Handling.PLAIN);
     }
 
     public Pages(List<Stretch> stretches) {
       this(stretches, 0, 0);
     }
   }
+
+  /** What a tick has brought a store from all its hosts, each page with its time of sending. */
+  record Relayed(List<Stretch> stretches, long epoch) implements Message {}
+
+  /**
+   * A stream's next page has not come in its usual time. Only its shipper knows if there is one.
+   */
+  record Lull(Position position) implements Message {}
 
   /** How far a store is in some streams. */
   record Positions(List<Position> positions) implements Message {}
@@ -161,15 +174,7 @@ public sealed interface Message {
    * @param held each page before this number is either synced to the store's disk or confirmed
    * @param confirmed the pages before this number are known to have been synced by enough stores
    */
-  record Position(StreamId stream, long held, long confirmed) {
-    /**
-     * Whether a page is still unconfirmed though the next is synced. From a store that mirrors the
-     * run, it means that the other prompt store is late.
-     */
-    public boolean isOverdue() {
-      return held - confirmed > 1;
-    }
-  }
+  record Position(StreamId stream, long held, long confirmed) {}
 
   /**
    * One history on one store.

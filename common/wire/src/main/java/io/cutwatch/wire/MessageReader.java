@@ -2,6 +2,7 @@ package io.cutwatch.wire;
 
 import io.cutwatch.model.RunFacts;
 import io.cutwatch.wire.ClusterView.RunState;
+import io.cutwatch.wire.Message.Pages.Handling;
 import java.util.Map;
 import java.util.stream.Collectors;
 
@@ -9,6 +10,7 @@ import java.util.stream.Collectors;
 public final class MessageReader {
   private static final RunState[] RUN_STATES = RunState.values();
 
+  private static final Handling[] HANDLINGS = Handling.values();
   private static final int MAX_PORT = 65_535;
   private static final int MAX_ACKNOWLEDGEMENT_MILLIS = 1_000;
 
@@ -53,7 +55,8 @@ public final class MessageReader {
               in.list(in::text),
               in.list(in::text),
               in.list(() -> in.upTo(Placement.GROUPS - 1)));
-      case HINTS -> new Message.Hints(in.list(in::text), in.upTo(MAX_ACKNOWLEDGEMENT_MILLIS));
+      case HINTS ->
+          new Message.Hints(in.upTo(Integer.MAX_VALUE), in.upTo(MAX_ACKNOWLEDGEMENT_MILLIS));
       case WELCOME -> new Message.Welcome(in.text(), in.text());
       case VIEW ->
           new Message.View(
@@ -66,7 +69,13 @@ public final class MessageReader {
                   in.list(this::host)));
       case RUNS -> new Message.Runs(in.list(this::run), in.flag());
       case PAGES ->
-          new Message.Pages(in.listOf(Stretch::read), in.signed(), in.length(), in.flag());
+          new Message.Pages(
+              in.listOf(Stretch::read),
+              in.signed(),
+              in.length(),
+              HANDLINGS[in.upTo(HANDLINGS.length - 1)]);
+      case RELAYED -> new Message.Relayed(in.list(this::timedStretch), in.length());
+      case LULL -> new Message.Lull(position());
       case POSITIONS -> new Message.Positions(in.list(this::position));
       case FETCH_PAGES -> new Message.FetchPages(in.list(this::position));
       case HOLDINGS ->
@@ -133,6 +142,10 @@ public final class MessageReader {
           "the peer speaks version " + version + ", not " + MessageWriter.VERSION);
     }
     return in;
+  }
+
+  private Stretch timedStretch() {
+    return Stretch.read(in).after(new Page.Transit(micros(), micros()));
   }
 
   private Message.Position position() {

@@ -31,6 +31,8 @@ enum MessageType {
   RUNS(29),
   REPORT_LENGTHS(30),
   ANSWER_ROLL(31),
+  RELAYED(32),
+  LULL(33),
   REFUSAL(43);
 
   private static final MessageType[] ALL = values();

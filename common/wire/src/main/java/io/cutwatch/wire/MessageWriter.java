@@ -4,7 +4,7 @@ package io.cutwatch.wire;
  * Encodes a message: its type, then its fields in order. Within a list, a wall time is the
  * difference from the one before.
  */
-@SuppressWarnings("EnumOrdinal") // The order of both enums is part of the protocol.
+@SuppressWarnings("EnumOrdinal") // The order of these enums is part of the protocol.
 public final class MessageWriter {
   /** Sent in the first message of a link. */
   static final int VERSION = 8;
@@ -24,6 +24,11 @@ public final class MessageWriter {
   private void message(Message message) {
     if (message instanceof Message.Pages m) {
       pages(m);
+    } else if (message instanceof Message.Relayed m) {
+      type(MessageType.RELAYED).list(m.stretches(), this::timedStretch).number(m.epoch());
+    } else if (message instanceof Message.Lull m) {
+      type(MessageType.LULL);
+      position(m.position());
     } else if (message instanceof Message.Positions m) {
       type(MessageType.POSITIONS).list(m.positions(), this::position);
     } else if (message instanceof Message.FetchPages m) {
@@ -48,7 +53,7 @@ public final class MessageWriter {
       out.list(m.mirroredRuns(), out::text).list(m.droppedRuns(), out::text);
       out.list(m.surplusGroups(), group -> out.number(group));
     } else if (message instanceof Message.Hints m) {
-      type(MessageType.HINTS).list(m.mirroredRuns(), out::text).number(m.acknowledgementMillis());
+      type(MessageType.HINTS).number(m.mirroredRuns()).number(m.acknowledgementMillis());
     } else if (message instanceof Message.Welcome m) {
       type(MessageType.WELCOME).text(m.cluster()).text(m.member());
     } else if (message instanceof Message.View m) {
@@ -78,7 +83,15 @@ public final class MessageWriter {
     for (int i = 0; i < pages.stretches().size(); i++) {
       pages.stretches().get(i).write(out);
     }
-    out.signed(pages.sentMicros()).number(pages.epoch()).flag(pages.pressing());
+    out.signed(pages.sentMicros()).number(pages.epoch()).number(pages.handling().ordinal());
+  }
+
+  /** Its pages came in one frame. */
+  private void timedStretch(Stretch stretch) {
+    stretch.write(out);
+    Page.Transit transit = stretch.pages().get(0).transit();
+    micros(transit.sentMicros());
+    micros(transit.receivedMicros());
   }
 
   private void position(Message.Position position) {

@@ -22,8 +22,8 @@ import org.jspecify.annotations.Nullable;
 public final class Placement {
   public static final int COPIES = 3;
 
-  /** So many of a history's stores, those ranked first, get its bytes at every tick. */
-  public static final int PROMPT_COPIES = 2;
+  /** So many stores confirm a byte, unless the cluster has only one. */
+  public static final int CONFIRMING_COPIES = 2;
 
   public static final int GROUPS = 1 << 6;
 
@@ -92,7 +92,7 @@ public final class Placement {
   }
 
   public static int quorumOf(int stayingMembers) {
-    return stayingMembers == 1 ? 1 : 2;
+    return stayingMembers == 1 ? 1 : CONFIRMING_COPIES;
   }
 
   /**
@@ -194,25 +194,6 @@ public final class Placement {
   /** Where a member's store listens, if it is one. */
   public @Nullable Address storeOf(String member) {
     return storesByMember.get(member);
-  }
-
-  /**
-   * Which of a history's stores should have its news at every tick: all that mirror its run, and
-   * then the best ranked, to make two that are apart. Who decides otherwise costs only time.
-   *
-   * @param working those that can take it, in the order of their rank
-   */
-  public List<Address> prompt(List<Address> working, Predicate<Address> mirrors) {
-    List<Address> prompt = new ArrayList<>(working.stream().filter(mirrors).toList());
-    for (Address store : working) {
-      if (prompt.isEmpty()
-          || (!prompt.contains(store)
-              && areApart(prompt.get(0), store)
-              && prompt.stream().skip(1).noneMatch(other -> areApart(prompt.get(0), other)))) {
-        prompt.add(store);
-      }
-    }
-    return prompt;
   }
 
   /** The SplitMix64 finalizer. Every shipper and store must compute the same. */

@@ -312,9 +312,11 @@ final class TcpLink implements Link, EventLoop.User {
   }
 
   @Override
-  public void bePatient() {
-    patient = true;
-    watch();
+  public void setPatient(boolean patient) {
+    if (this.patient != patient) {
+      this.patient = patient;
+      watch();
+    }
   }
 
   boolean isClosed() {

@@ -41,7 +41,13 @@ class MessageCodecTest {
       List.of(
           new Message.Ship("hôte", "pay", List.of(Long.MAX_VALUE, 0L)),
           new Message.Follow("n1", -7, List.of("a", "../b"), List.of("c"), List.of(0, 63)),
-          new Message.Hints(List.of("a"), 20),
+          new Message.Hints(1, 20),
+          new Message.Relayed(
+              List.of(
+                  new Stretch(STREAM, 3, 5, List.of(PAGE, PAGE))
+                      .after(new Page.Transit(NOW, NOW + 9))),
+              4),
+          new Message.Lull(new Message.Position(STREAM, 10, 9)),
           new Message.Refusal("it has expired"),
           new Message.Runs(
               List.of(new ClusterView.Run("a", ClusterView.RunState.DELETED, List.of())), true),

@@ -74,11 +74,6 @@ class PlacementTest {
       assertThat(chosen).hasSize(Math.min(3, up.size())).doesNotHaveDuplicates().isSubsetOf(up);
       assertThat(placement.storesOfGroup(group)).filteredOn(up::contains).isSubsetOf(chosen);
       assertThat(zonesOf(chosen, members)).isEqualTo(Math.min(3, zonesOf(up, members)));
-      List<Address> prompt = placement.prompt(up, any -> random.nextInt(3) == 0);
-      if (zonesOf(members.keySet(), members) >= 3) {
-        assertThat(zonesOf(prompt, members))
-            .isGreaterThanOrEqualTo(Math.min(2, zonesOf(up, members)));
-      }
     }
   }
 

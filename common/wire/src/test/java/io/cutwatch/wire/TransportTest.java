@@ -182,7 +182,7 @@ class TransportTest {
       Link urgent =
           on(client, () -> client.dial(address, handler(m -> events.add("urgent"), () -> {})));
       Runnable sendOnBoth = () -> List.of(patient, urgent).forEach(link -> link.send(HELLO));
-      client.execute(patient::bePatient);
+      client.execute(() -> patient.setPatient(true));
       client.execute(sendOnBoth);
       assertThat(List.of(events.take(), events.take())).containsOnly("patient", "urgent");
 

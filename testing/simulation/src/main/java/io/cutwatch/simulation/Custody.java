@@ -48,7 +48,7 @@ final class Custody {
   private final Map<FakeSpool, Long> checkedUpTo = new HashMap<>();
   private List<ClusterView.Member> members = List.of();
   private List<SimulatedNode> memberNodes = List.of();
-  private int leastQuorum = Placement.PROMPT_COPIES;
+  private int leastQuorum = Placement.CONFIRMING_COPIES;
   private Set<String> unheardHosts = Set.of();
   private boolean anyRemoved;
   private long leastZones = Long.MAX_VALUE;

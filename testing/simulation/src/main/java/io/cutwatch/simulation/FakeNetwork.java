@@ -24,6 +24,10 @@ import org.jspecify.annotations.Nullable;
  * reset. Each end learns of a close or a death on its own, and at worst only from the silence.
  */
 final class FakeNetwork {
+  interface Tap {
+    void isDue(String from, String to, Message message);
+  }
+
   private record Listener(Life life, Function<Link, Link.Handler> accept) {}
 
   private record Route(String from, String to) {}
@@ -39,6 +43,9 @@ final class FakeNetwork {
   private final Set<Route> cuts = new HashSet<>();
   private final Set<String> cannotDial = new HashSet<>();
   private final List<End> ends = new ArrayList<>();
+
+  /** Hears of each frame just before it is delivered, and may still prevent that. */
+  Tap tap = (from, to, message) -> {};
 
   FakeNetwork(Timeline time, Random random) {
     this.time = time;
@@ -168,11 +175,15 @@ final class FakeNetwork {
         if (to == null || !to.takesFrom(this) || to.handler == null) {
           return;
         }
-        byte[] frame = outgoing.remove();
-        outgoingBytes -= frame.length;
-        Link.Handler receiver = to.handler;
         // Nothing is caught: between sound programs, a malformed message is a bug.
-        to.life.runNow(() -> receiver.received(MessageReader.read(frame)));
+        Message message = MessageReader.read(outgoing.element());
+        tap.isDue(life.machine, to.life.machine, message);
+        if (!to.takesFrom(this)) {
+          return;
+        }
+        outgoingBytes -= outgoing.remove().length;
+        Link.Handler receiver = to.handler;
+        to.life.runNow(() -> receiver.received(message));
       }
       transmit();
     }

@@ -328,7 +328,7 @@ final class Promises {
             .map(set -> set.stream().filter(store -> hasTheRun(store, spool, end)).toList())
             .toList();
     return whole
-        + (whole >= Placement.PROMPT_COPIES
+        + (whole >= Placement.CONFIRMING_COPIES
             ? 0
             : LongStream.range(start(spool), end)
                 .map(at -> asked.stream().filter(set -> anyServes(set, spool, at, at + 1)).count())

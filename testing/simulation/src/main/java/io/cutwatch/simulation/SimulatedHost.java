@@ -5,6 +5,7 @@ import io.cutwatch.model.Projects;
 import io.cutwatch.shipper.DelayBudget;
 import io.cutwatch.shipper.Dispatcher;
 import io.cutwatch.shipper.OneRunSpools;
+import io.cutwatch.shipper.Ticker;
 import io.cutwatch.wire.Address;
 import io.cutwatch.wire.HostId;
 import java.io.IOException;
@@ -58,18 +59,20 @@ final class SimulatedHost extends OneRunSpools {
     world.note(name + " starts its shipper");
     life = new Life(name, world.time, () -> {});
     seeds = stores;
+    var ticker = new Ticker(life, this::tick);
     var environment =
         new Dispatcher.Environment(
             world.time,
             this,
             world.network.dialerOf(life),
+            ticker::wake,
             world.random::nextLong,
             Math.max(world.leastWindowBytes, 1_024 << world.random.nextInt(8)),
             world.random.nextInt(3));
     String onlyRun = run.equals(World.RUN) ? null : run;
     DelayBudget budget = world.random.nextBoolean() ? DelayBudget.DEFAULT : DelayBudget.LEAST;
     shipper = new Dispatcher(name, Projects.NONE, seeds, onlyRun, budget, environment);
-    tick(shipper);
+    ticker.wake();
   }
 
   /** A shipper that was away while all the nodes were replaced must be told of the new ones. */
@@ -81,12 +84,13 @@ final class SimulatedHost extends OneRunSpools {
     }
   }
 
-  private void tick(Dispatcher running) {
+  private long tick() {
+    Dispatcher running = Objects.requireNonNull(shipper);
     if (running.isDrained()) {
       killShipper();
-    } else {
-      life.after(running.tick(), () -> tick(running));
+      return 0;
     }
+    return running.tick();
   }
 
   /** As by `retire`: the shipper sends what is left, takes its host off the list, and exits. */

@@ -138,6 +138,9 @@ class SilentHoldersTest {
               world.time.runFor(1_000);
               new Application(world).schedule(END_MILLIS);
               world.time.runFor(FAULT_MILLIS);
+              while (!world.ledger.hasRun()) {
+                world.time.runFor(1); // No limit can be counted from before the run has started.
+              }
               return world;
             });
   }

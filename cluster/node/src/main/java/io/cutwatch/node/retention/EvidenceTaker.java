@@ -206,7 +206,7 @@ final class EvidenceTaker {
     census.requireWhole();
     List<Address> silent = new ArrayList<>(census.silent());
     silent.removeIf(node -> ledger.presence(node.toString()) == Presence.ABSENT);
-    if (silent.size() >= Placement.PROMPT_COPIES) {
+    if (silent.size() >= Placement.CONFIRMING_COPIES) {
       throw new UnavailableException("the silent nodes " + silent + " may have more history");
     }
   }
