@@ -43,7 +43,7 @@ final class Product implements Way {
       run.grew(process + 1, lengths[process], 0);
     }
     while (run.hasBacklog()) {
-      run.read(TaskRunner.INLINE);
+      run.passes().read(TaskRunner.INLINE);
     }
     run.review(0);
     if (starts.isCluttered()) {

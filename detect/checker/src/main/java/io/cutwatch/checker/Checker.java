@@ -50,10 +50,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * Checks some watches against one run's histories.
  *
- * <p>It has no thread, clock or file of its own, and is not thread-safe. A step first reads new
- * history into the index, and then gives each shard a turn; either phase is a list of tasks that
- * may run at once. Which matches it finds depends only on the histories, never on the order in
- * which their bytes arrive or its tasks run. If a call throws, the checker must be discarded.
+ * <p>It has no thread, clock or file of its own, and is not thread-safe. A step first takes a pass
+ * of new history into the index. It then gives each shard a turn, while any further pass is
+ * encoded. Either phase is a list of tasks that may run at once. Which matches it finds depends
+ * only on the histories, never on the order in which their bytes arrive or its tasks run. If a call
+ * throws, the checker must be discarded.
  */
 public final class Checker {
   private final TaskRunner runner;
@@ -336,8 +337,11 @@ public final class Checker {
    * once. While the run is live, call it every few milliseconds even so: some work is put off.
    */
   public boolean step(long nowNanos) {
-    if (shards.stream().noneMatch(ShardTask::holdsReading)) {
-      run.read(runner);
+    boolean reads = shards.stream().noneMatch(ShardTask::holdsReading);
+    if (reads) {
+      run.passes().read(runner);
+    } else {
+      run.passes().takeIn(runner);
     }
     run.revisit().read(runner);
     run.review(nowNanos);
@@ -346,7 +350,11 @@ public final class Checker {
     }
     watches.beforeTurns(nowNanos);
     shards.forEach(shard -> shard.setTime(nowNanos));
-    runner.runShards(shards);
+    if (reads) {
+      run.passes().encodeAhead(runner, beside -> runner.runShards(shards, beside));
+    } else {
+      runner.runShards(shards, List.of());
+    }
     file.pagers().forEach(Pager::releaseSome);
     busy = shards.stream().anyMatch(ShardTask::isBusy);
     if (run.facts().finished() && !run.hasBacklog()) {

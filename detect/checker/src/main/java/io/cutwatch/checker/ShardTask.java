@@ -232,7 +232,7 @@ final class ShardTask implements Runnable {
     return !turn.late
         && !turn.share.hasScout()
         && turn.matchesSinceLevel * FLOOD_EFFORT_PER_MATCH <= turn.effortSinceLevel
-        && records > MAX_RECORDS_BEHIND * stride
+        && records + run.passes().recordsAhead() > MAX_RECORDS_BEHIND * stride
         && records < 4 * MAX_RECORDS_BEHIND * stride
         && turn.effortSinceLevel < MAX_EFFORT_PER_RECORD * records;
   }

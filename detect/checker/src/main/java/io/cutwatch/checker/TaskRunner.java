@@ -1,5 +1,6 @@
 package io.cutwatch.checker;
 
+import java.util.ArrayList;
 import java.util.List;
 
 /** Runs a checker's tasks, which may run in any order or at once. */
@@ -13,9 +14,21 @@ public interface TaskRunner {
   /** Returns once all have ended. If any throws, so does this. */
   void runAll(List<? extends Runnable> tasks);
 
-  /** The same for the tasks that match: the work that more shares would divide. */
-  default void runShards(List<? extends Runnable> tasks) {
-    runAll(tasks);
+  /** The same for the tasks that match, which more shares would divide, and others beside them. */
+  default void runShards(List<? extends Runnable> shards, List<Runnable> beside) {
+    List<Runnable> all = new ArrayList<>(shards);
+    all.addAll(beside);
+    runAll(all);
+  }
+
+  /**
+   * Whether the next pass is to be encoded beside the shards, and taken in a step later. That fills
+   * idle threads, but a little history is matched sooner without it.
+   *
+   * @param isBehind the shards have a new pass to match, and more than another is unread
+   */
+  default boolean encodesAhead(boolean isBehind) {
+    return isBehind && parallelism() > 1;
   }
 
   /** Has work divided so many ways, and runs it all on the caller's thread. */

@@ -27,6 +27,11 @@ public final class ShuffledRunner implements TaskRunner {
   }
 
   @Override
+  public boolean encodesAhead(boolean isBehind) {
+    return isBehind || random.nextInt(3) == 0;
+  }
+
+  @Override
   public void runAll(List<? extends Runnable> tasks) {
     List<Runnable> order = new ArrayList<>(tasks);
     Collections.shuffle(order, random);

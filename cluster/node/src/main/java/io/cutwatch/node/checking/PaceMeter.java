@@ -60,20 +60,29 @@ final class PaceMeter {
       }
 
       @Override
+      public boolean encodesAhead(boolean isBehind) {
+        return runner.encodesAhead(isBehind);
+      }
+
+      @Override
       public void runAll(List<? extends Runnable> tasks) {
         runner.runAll(tasks);
       }
 
       @Override
-      public void runShards(List<? extends Runnable> tasks) {
+      public void runShards(List<? extends Runnable> shards, List<Runnable> beside) {
         long startNanos = nanoTime.getAsLong();
-        long readBeforeNanos = storeReadNanos.sum();
-        runner.runShards(tasks);
-        // More shares would only wait for the same stores.
-        long readingNanos = storeReadNanos.sum() - readBeforeNanos;
+        long readBeforeNanos = readingNanos(beside);
+        runner.runShards(shards, beside);
+        long readingNanos = readingNanos(beside) - readBeforeNanos;
         matchingNanos += Math.max(0, nanoTime.getAsLong() - startNanos - readingNanos);
       }
     };
+  }
+
+  /** More shares would only wait for the same stores, and encode the same history. */
+  private long readingNanos(List<Runnable> encoding) {
+    return storeReadNanos.sum() + (encoding.isEmpty() ? 0 : stages.elapsedNanos(encoding.get(0)));
   }
 
   HistorySource countReads(HistorySource source) {

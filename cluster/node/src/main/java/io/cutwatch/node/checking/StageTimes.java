@@ -15,12 +15,21 @@ public final class StageTimes {
 
   private final Map<Class<?>, Stage> stages = new LinkedHashMap<>();
 
-  /** A batch has ended. Its longest task is what it would take with threads to spare. */
+  /**
+   * A batch has ended, of whose time the tasks of this kind get their part. The longest is what
+   * they would take with threads to spare.
+   */
   void add(Class<?> kind, long elapsedNanos, long allNanos, long longestNanos) {
     Stage stage = stages.computeIfAbsent(kind, first -> new Stage());
     stage.elapsedNanos += elapsedNanos;
     stage.allNanos += allNanos;
     stage.longestNanos += longestNanos;
+  }
+
+  /** The part of the batches' time so far that went to this task's kind. */
+  long elapsedNanos(Runnable task) {
+    Stage stage = stages.get(task.getClass());
+    return stage == null ? 0 : stage.elapsedNanos;
   }
 
   /** Divides so much time among the stages and the rest, in units of so many nanoseconds. */
@@ -34,7 +43,7 @@ public final class StageTimes {
           String.format(
               Locale.ROOT,
               "%s %.0f (all %.0f, longest %.0f)",
-              each.getKey().getSimpleName(),
+              each.getKey().getSimpleName().replaceFirst("[$].*", ""),
               stage.elapsedNanos / unitNanos,
               stage.allNanos / unitNanos,
               stage.longestNanos / unitNanos));

@@ -1,7 +1,11 @@
 package io.cutwatch.node.checking;
 
+import static java.util.Objects.requireNonNull;
+
 import io.cutwatch.checker.TaskRunner;
-import java.util.HashMap;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
@@ -47,8 +51,8 @@ public final class ThreadedRunner implements TaskRunner {
   private final Supplier<Urgency> urgency;
   private final StageTimes times;
 
-  /** For each kind of task, which is its class, how long one has lately taken. */
-  private final Map<Class<?>, Long> meanNanos = new HashMap<>();
+  /** For each kind of task, which is its class: the first in a batch, the second, and so on. */
+  private final Map<Class<?>, Kind> kinds = new LinkedHashMap<>();
 
   /** {@code threads} counts the caller's. */
   public ThreadedRunner(Executor pool, int threads, Supplier<Urgency> urgency, StageTimes times) {
@@ -66,38 +70,86 @@ public final class ThreadedRunner implements TaskRunner {
 
   @Override
   public void runAll(List<? extends Runnable> tasks) {
-    Class<?> kind = tasks.get(0).getClass();
-    long expected = meanNanos.getOrDefault(kind, 0L);
     long startNanos = System.nanoTime();
-    var batch = new Batch(tasks);
+    var batch = new Batch(timed(tasks));
+    long expectedNanos = batch.tasks.stream().mapToLong(task -> task.meanNanos).sum();
     long nanosPerThread = urgency.get().nanosPerThread;
+    if (threads > 1 && expectedNanos >= 2 * nanosPerThread) {
+      // The short ones then fill the time that the long ones leave.
+      batch.tasks.sort(Comparator.comparingLong(task -> -task.meanNanos));
+    }
     int working = 1;
     do {
       // The tasks so far may show that this batch is far longer than the last ones.
-      long soFarNanos = batch.nanos.get() / Math.max(1, batch.done.get());
-      long eachNanos = soFarNanos > SURPRISE_NANOS ? Math.max(expected, soFarNanos) : expected;
+      long eachNanos = batch.nanos.get() / Math.max(1, batch.done.get());
       int left = tasks.size() - batch.taken.get();
-      long wanted = Math.min(Math.min(threads, left), eachNanos * left / nanosPerThread);
+      long leftNanos = Math.max(expectedNanos, eachNanos > SURPRISE_NANOS ? eachNanos * left : 0);
+      long wanted = Math.min(Math.min(threads, left), leftNanos / nanosPerThread);
       for (; working < wanted; working++) {
         pool.execute(batch::work);
       }
     } while (batch.runNext());
     batch.await();
-    times.add(kind, System.nanoTime() - startNanos, batch.nanos.get(), batch.longestNanos.get());
-    meanNanos.put(kind, (3 * expected + batch.nanos.get() / tasks.size()) / 4);
+    account(batch, System.nanoTime() - startNanos);
+    batch.throwFailure();
+  }
+
+  private List<Timed> timed(List<? extends Runnable> tasks) {
+    List<Timed> all = new ArrayList<>(tasks.size());
+    for (Runnable task : tasks) {
+      Kind kind = kinds.computeIfAbsent(task.getClass(), first -> new Kind());
+      if (kind.inBatch == kind.tasks.size()) {
+        kind.tasks.add(new Timed());
+      }
+      Timed timed = kind.tasks.get(kind.inBatch++);
+      timed.task = task;
+      all.add(timed);
+    }
+    return all;
+  }
+
+  private void account(Batch batch, long elapsedNanos) {
+    double elapsedPerNano = (double) elapsedNanos / Math.max(1, batch.nanos.get());
+    kinds.forEach(
+        (type, kind) -> {
+          long allNanos = 0;
+          long longestNanos = 0;
+          for (Timed timed : kind.tasks.subList(0, kind.inBatch)) {
+            allNanos += timed.lastNanos;
+            longestNanos = Math.max(longestNanos, timed.lastNanos);
+            timed.meanNanos = (timed.meanNanos + timed.lastNanos) / 2;
+            timed.task = null;
+          }
+          if (kind.inBatch > 0) {
+            times.add(type, (long) (allNanos * elapsedPerNano), allNanos, longestNanos);
+          }
+          kind.inBatch = 0;
+        });
+  }
+
+  private static final class Kind {
+    final List<Timed> tasks = new ArrayList<>();
+    int inBatch;
+  }
+
+  /** A task of the present batch, and how long those in its place have lately taken. */
+  private static final class Timed {
+    @Nullable Runnable task;
+    long lastNanos;
+    long meanNanos;
   }
 
   private static final class Batch {
-    private final List<? extends Runnable> tasks;
+    private final List<Timed> tasks;
     private final Thread caller = Thread.currentThread();
     private final AtomicInteger taken = new AtomicInteger();
     private final AtomicInteger done = new AtomicInteger();
     private final AtomicLong nanos = new AtomicLong();
-    private final AtomicLong longestNanos = new AtomicLong();
+
     private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
 
-    Batch(List<? extends Runnable> tasks) {
-      this.tasks = List.copyOf(tasks);
+    Batch(List<Timed> tasks) {
+      this.tasks = tasks;
     }
 
     void work() {
@@ -115,13 +167,13 @@ public final class ThreadedRunner implements TaskRunner {
       }
       long startNanos = System.nanoTime();
       try {
-        HeapInquest.OF_THIS_JVM.run(tasks.get(next));
+        HeapInquest.OF_THIS_JVM.run(requireNonNull(tasks.get(next).task));
       } catch (RuntimeException | Error e) {
         failure.compareAndSet(null, e);
       }
       long ownNanos = System.nanoTime() - startNanos;
       nanos.addAndGet(ownNanos);
-      longestNanos.accumulateAndGet(ownNanos, Math::max);
+      tasks.get(next).lastNanos = ownNanos;
       if (done.incrementAndGet() == tasks.size() && !caller.equals(Thread.currentThread())) {
         LockSupport.unpark(caller);
       }
@@ -136,6 +188,9 @@ public final class ThreadedRunner implements TaskRunner {
           LockSupport.park(this);
         }
       }
+    }
+
+    void throwFailure() {
       Throwable thrown = failure.get();
       if (thrown instanceof Error error) {
         throw error;

@@ -65,9 +65,10 @@ final class Block {
   }
 
   private void add(Page page) {
-    rows.add(page);
+    rows.list(page.copyTo(rows.ring));
     bytes += (long) Long.BYTES * page.end(Page.CHANGES);
-    for (var rare = new RareRecords(page); rare.next(); ) {
+    var rare = new RareRecords(page.words, page.start(Page.RARE), page.end(Page.RARE));
+    while (rare.next()) {
       if (rare.type() == NOTE) {
         notes.put(rare.record.time(), rare.record.text());
         bytes += NOTE_BYTES + 2L * rare.record.text().length();

@@ -9,14 +9,20 @@ import io.cutwatch.history.HistoryFormat;
  * ReadTables}.
  */
 public sealed class ByteCounts permits ReadProgress {
-  static final int WORDS = 10;
+  static final int WORDS = 11;
 
-  private static final int CONFIRMED = 0;
-  private static final int READ = 1;
-  private static final int TRIED = 2;
+  // The encoders have these two words, and the index the next two. It may be a pass behind.
+  private static final int READ = 0;
+  private static final int TRIED = 1;
+  private static final int OF_INDEX = 2;
+
+  /** What counts as tried once the rest is unreadable. */
+  private static final long ALL = Long.MAX_VALUE;
+
+  private static final int CONFIRMED = 9;
 
   /** No queued page is waited for up to here: what is unread must come from the store. */
-  private static final int DUE = 3;
+  private static final int DUE = 10;
 
   /** The length of the prelude that was read in place of the bytes before the first base. */
   private static final int PRELUDE = 4;
@@ -28,14 +34,18 @@ public sealed class ByteCounts permits ReadProgress {
   private static final int SIGHTED = 7;
   private static final int ALIVE = 8;
 
-  /** 1 if the rest is unreadable. */
-  private static final int STOPPED = 9;
-
   private final ReadTables tables;
+  private final int side;
   private int at;
 
+  /** As far as the encoders have read. */
   ByteCounts(ReadTables tables) {
+    this(tables, false);
+  }
+
+  ByteCounts(ReadTables tables, boolean ofIndex) {
     this.tables = tables;
+    side = ofIndex ? OF_INDEX : 0;
   }
 
   final void moveTo(int timeline) {
@@ -62,7 +72,7 @@ public sealed class ByteCounts permits ReadProgress {
   }
 
   final void stopReading() {
-    set(STOPPED, 1);
+    set(side + TRIED, ALL);
   }
 
   /** Where an offset in the store lies among the bytes that are read. */
@@ -81,7 +91,7 @@ public sealed class ByteCounts permits ReadProgress {
 
   /** Whether the next bytes to read are among a piece's, which starts at this {@link #place}. */
   final boolean canTakeFrom(long place) {
-    return get(READ) >= Math.max(place, get(PRELUDE));
+    return get(side + READ) >= Math.max(place, get(PRELUDE));
   }
 
   /** How many of the {@link #unreadBytes} are to be read from the store now. */
@@ -91,7 +101,7 @@ public sealed class ByteCounts permits ReadProgress {
 
   /** Bytes up to here have been tried. Any beyond {@link #readBytes} are part of one record. */
   final long triedBytes() {
-    return get(TRIED);
+    return get(side + TRIED);
   }
 
   /** Returns whether this is news. */
@@ -113,22 +123,27 @@ public sealed class ByteCounts permits ReadProgress {
   }
 
   final void advance(long readBytes, long triedBytes) {
-    set(TRIED, Math.max(get(TRIED), get(READ) + triedBytes));
-    set(READ, get(READ) + readBytes);
+    set(side + TRIED, Math.max(get(side + TRIED), get(side + READ) + triedBytes));
+    set(side + READ, get(side + READ) + readBytes);
+  }
+
+  final void reach(long readBytes, long triedBytes) {
+    set(side + READ, readBytes);
+    set(side + TRIED, triedBytes);
   }
 
   /** A sighting counts only once the bytes that it goes with have been read. */
   final long lastSighting() {
-    return get(READ) >= get(SIGHTED_LENGTH) ? get(SIGHTED) : get(ALIVE);
+    return get(OF_INDEX + READ) >= get(SIGHTED_LENGTH) ? get(SIGHTED) : get(ALIVE);
   }
 
   final long readBytes() {
-    return get(READ);
+    return get(side + READ);
   }
 
   /** The offset in the store up to which it has been read, once any prelude has. */
   public final long storedBytesRead() {
-    return get(READ) - get(SHIFT);
+    return get(side + READ) - get(SHIFT);
   }
 
   public final long unreadBytes() {
@@ -136,20 +151,21 @@ public sealed class ByteCounts permits ReadProgress {
   }
 
   private long unreadBefore(long place) {
-    return get(STOPPED) == 0 && place > get(TRIED) ? place - get(READ) : 0;
+    return place > get(side + TRIED) ? place - get(side + READ) : 0;
   }
 
   void save(Saver out) {
-    out.put(get(PRELUDE)).put(get(SHIFT)).put(get(STOPPED));
+    out.put(get(PRELUDE)).put(get(SHIFT)).put(triedBytes() == ALL);
     out.put(readBytes()).put(lastSighting());
   }
 
   void load(Loader in) {
     set(PRELUDE, in.nextLong());
     set(SHIFT, in.nextLong());
-    set(STOPPED, in.nextLong());
+    boolean stopped = in.nextBoolean();
     set(READ, in.nextLong());
-    set(TRIED, readBytes());
+    set(TRIED, stopped ? ALL : get(READ));
+    System.arraycopy(tables.byteCounts, at, tables.byteCounts, at + OF_INDEX, OF_INDEX);
     set(SIGHTED, in.nextLong());
   }
 }

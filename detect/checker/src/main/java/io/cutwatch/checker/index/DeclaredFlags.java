@@ -53,13 +53,6 @@ final class DeclaredFlags {
         + SNAPSHOT_BYTES_PER_NUMBER * count;
   }
 
-  /** How many of its flags, plain or keyed, have been raised. */
-  long raisedFlags() {
-    return IntStream.range(0, 2 * nameCount)
-        .filter(shape -> names[counter(shape / 2, shape % 2 == 1, true)] > 0)
-        .count();
-  }
-
   void add(int flag) {
     int place = placeOf(flag);
     place = place == UNDECLARED ? addName(flag) : place;
@@ -109,9 +102,9 @@ final class DeclaredFlags {
     return (int) names[WORDS_PER_NAME * placeOfNumber(number)];
   }
 
-  /** Loads what a change of this flag needs into the processor's cache. It takes any number. */
+  /** Loads what a change of this flag needs into the processor's cache. */
   long touch(int number) {
-    return number < 0 ? 0 : flag(number) + names[counter(placeOfNumber(number), true, false)];
+    return flag(number) + names[counter(placeOfNumber(number), true, false)];
   }
 
   boolean has(int plainFlag) {

@@ -2,15 +2,14 @@ package io.cutwatch.checker.index;
 
 import static io.cutwatch.checker.index.PiecesByTimeline.END;
 
-import io.cutwatch.history.CorruptHistoryException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Has one pass's new bytes of some histories encoded, and takes in the pages. No two decode tasks
- * have the same history, so they can run at once.
+ * Gives a {@link HistoryReader} one pass's new bytes of some histories. No two decode tasks have
+ * the same history, so they can run at once.
  */
 final class DecodeTask implements Runnable {
   private static final int PREFETCHES = 16;
@@ -43,13 +42,8 @@ final class DecodeTask implements Runnable {
   private final ReadAhead shortRead = new ReadAhead(Backlog.SHORT_READ_BYTES);
   private Work work = Work.NONE;
 
-  private final PageEncoder encoder;
-
-  // These describe the history that is being read. Its timeline is needed only for rare records.
+  private final HistoryReader reader;
   private final ByteCounts counts;
-  private final RecordState state;
-
-  final Transposer transposer;
 
   /** Those for which a piece came before the bytes that it follows. */
   final List<Timeline> missed = new ArrayList<>();
@@ -62,13 +56,11 @@ final class DecodeTask implements Runnable {
   @SuppressWarnings("UnusedVariable") // Written so that the compiler keeps the loads.
   private long touched;
 
-  DecodeTask(RunIndex run, int number) {
-    counts = new ByteCounts(run.tables());
-    state = new RecordState(run.tables(), 0);
+  DecodeTask(RunIndex run, int number, HistoryReader reader) {
     this.run = run;
-    transposer = new Transposer(run.log());
     this.number = number;
-    encoder = new PageEncoder(new PageEncoder.Numbering(run.numbers(), run.flagNames()), this::add);
+    this.reader = reader;
+    counts = reader.counts;
   }
 
   void assign(Work next) {
@@ -83,20 +75,19 @@ final class DecodeTask implements Runnable {
     readPages();
     BitSet behind = work.slightlyBehind();
     for (int next = nextOwn(behind, 0); next != END; next = nextOwn(behind, next + 1)) {
-      shortRead.prefetch(run.source(), run.numbered(next));
+      shortRead.prefetch(run.source(), run.numbered(next).history(), countsOf(next));
     }
     for (int next = nextOwn(behind, 0); next != END; next = nextOwn(behind, next + 1)) {
-      enter(next);
+      reader.enter(next);
       if (counts.dueBytes() > 0) {
         do {
           readShort();
         } while (counts.dueBytes() > 0);
-        leave();
+        reader.leave();
       }
     }
     readBacklog();
-    encoder.finish();
-    transposer.sort();
+    reader.finish();
     work = Work.NONE;
   }
 
@@ -125,11 +116,11 @@ final class DecodeTask implements Runnable {
 
   private void readBand(PiecesByTimeline pieces, int first, int end) {
     for (int next = first; next != END && next < end; next = pieces.nextTimeline(next + 1)) {
-      enter(next);
+      reader.enter(next);
       for (int piece = pieces.first(next); piece != END; piece = pieces.next(piece)) {
         readPiece(pieces.page(piece), pieces.indexInPage(piece));
       }
-      leave();
+      reader.leave();
     }
   }
 
@@ -141,7 +132,7 @@ final class DecodeTask implements Runnable {
     }
     if (counts.canTakeFrom(place)) {
       int start = pieces.starts()[index];
-      read(
+      reader.read(
           pieces.bytes(),
           start + (int) (counts.readBytes() - place),
           start + length,
@@ -160,11 +151,11 @@ final class DecodeTask implements Runnable {
   /** A page that was missed leaves a hole in many histories, so the first has all asked for. */
   private void announceHoles() {
     PiecesByTimeline pieces = work.pieces();
-    int first = holesAnnounced ? END : state.number();
+    int first = holesAnnounced ? END : reader.timeline();
     holesAnnounced = true;
     for (int next = first; next != END; next = pieces.nextTimeline(next + 1)) {
       if (isOwn(next)) {
-        ReadProgress progress = run.numbered(next).readProgress();
+        ByteCounts progress = countsOf(next);
         QueuedPage page = pieces.page(pieces.first(next));
         int index = pieces.indexInPage(pieces.first(next));
         long length = progress.place(page.end(index)) - progress.readBytes();
@@ -176,9 +167,15 @@ final class DecodeTask implements Runnable {
     }
   }
 
+  private ByteCounts countsOf(int timeline) {
+    var own = new ByteCounts(run.tables());
+    own.moveTo(timeline);
+    return own;
+  }
+
   private void readShort() {
-    shortRead.fetch(run.source(), timeline());
-    read(shortRead.bytes, 0, shortRead.length(), Long.MAX_VALUE);
+    shortRead.fetch(run.source(), timeline().history(), counts);
+    reader.read(shortRead.bytes, 0, shortRead.length(), Long.MAX_VALUE);
   }
 
   /** Fetches are put off until they can overlap, since each may wait for another node. */
@@ -199,26 +196,28 @@ final class DecodeTask implements Runnable {
     int prefetched = 0;
     for (int next = 0; next < spent.size() && backlogBytesRead < work.backlogBytes(); next++) {
       for (; prefetched < Math.min(spent.size(), next + PREFETCHES); prefetched++) {
-        readAhead(spent.get(prefetched)).prefetch(run.source(), spent.get(prefetched));
+        Timeline later = spent.get(prefetched);
+        readAhead(later).prefetch(run.source(), later.history(), countsOf(later.number()));
       }
       Timeline timeline = spent.get(next);
       ReadAhead ahead = readAhead(timeline);
-      ahead.fetch(run.source(), timeline);
-      ahead.prefetchFollowing(run.source(), timeline, work.pastDue());
+      ByteCounts own = countsOf(timeline.number());
+      ahead.fetch(run.source(), timeline.history(), own);
+      ahead.prefetchFollowing(run.source(), timeline.history(), own, work.pastDue());
       readFetched(timeline.number(), ahead, spent);
     }
   }
 
   private int touchReadAhead(int timeline) {
     ReadAhead ahead = run.tables().readAheads[timeline];
-    counts.moveTo(timeline);
+    reader.enter(timeline);
     return ahead == null ? 0 : ahead.touch(counts);
   }
 
   /** Reads what is due of a history's fetched bytes, and lists it as spent if they run out. */
   private void readFetched(int timeline, @Nullable ReadAhead ahead, List<Timeline> spent) {
-    enter(timeline);
-    while (state.known() < work.untilTime()
+    reader.enter(timeline);
+    while (reader.known() < work.untilTime()
         && (work.pastDue() ? counts.unreadBytes() : counts.dueBytes()) > 0
         && backlogBytesRead < work.backlogBytes()) {
       if (ahead == null || ahead.isSpent(counts)) {
@@ -226,8 +225,8 @@ final class DecodeTask implements Runnable {
         return;
       }
       backlogBytesRead +=
-          read(ahead.bytes, ahead.firstUnread(counts), ahead.length(), work.untilTime());
-      leave();
+          reader.read(ahead.bytes, ahead.firstUnread(counts), ahead.length(), work.untilTime());
+      reader.leave();
     }
   }
 
@@ -242,50 +241,7 @@ final class DecodeTask implements Runnable {
     return ahead == null ? shortRead : ahead;
   }
 
-  /**
-   * Reads the history's next records from some bytes, until they or the time run out. Returns how
-   * many bytes that was.
-   */
-  private int read(byte[] bytes, int from, int to, long untilTime) {
-    long offsetOfIndex0 = counts.readBytes() - from;
-    if (state.declared.isShelved()) {
-      encoder.writeWaiting();
-      timeline().unshelvePeers();
-    }
-    int tried = to;
-    try {
-      for (int next = from;
-          encoder.encode(state, bytes, next, to, offsetOfIndex0, untilTime);
-          next = encoder.accepted()) {
-        timeline().startBlock(offsetOfIndex0 + encoder.accepted(), encoder.record);
-      }
-      tried = state.known() >= untilTime ? encoder.accepted() : to;
-    } catch (CorruptHistoryException e) {
-      timeline().readProgress().corrupt(String.valueOf(e.getMessage()));
-    }
-    counts.advance(encoder.accepted() - from, tried - from);
-    return encoder.accepted() - from;
-  }
-
-  private void enter(int timeline) {
-    counts.moveTo(timeline);
-    state.moveTo(timeline);
-  }
-
   private Timeline timeline() {
-    return run.numbered(state.number());
-  }
-
-  /** Call after reading from a history, before reading from another. */
-  private void leave() {
-    encoder.leave();
-    run.frontier().readThrough(state.number(), state.known());
-  }
-
-  private void add(Page page) {
-    for (var rare = new RareRecords(page); rare.next(); ) {
-      run.numbered(rare.timeline()).take(rare);
-    }
-    transposer.add(page);
+    return run.numbered(reader.timeline());
   }
 }

@@ -7,6 +7,8 @@ final class Draft {
   /** A packed entry is read and written as two words, so this many must follow the last. */
   static final int SLACK = 1;
 
+  private static final int KEPT_WORDS = 1 << 16;
+
   long[] words = {};
   int size;
 
@@ -25,8 +27,18 @@ final class Draft {
     words[at] = word;
   }
 
-  void addAll(Draft other) {
-    int at = extend(other.size);
-    System.arraycopy(other.words, 0, words, at, other.size);
+  /** One that was far longer than its contents, as after a backlog, lets its words go. */
+  void clear() {
+    words = words.length > KEPT_WORDS && size < words.length / 16 ? new long[0] : words;
+    size = 0;
+  }
+
+  void addAll(long... more) {
+    add(more, 0, more.length);
+  }
+
+  void add(long[] more, int from, int length) {
+    int at = extend(length);
+    System.arraycopy(more, from, words, at, length);
   }
 }

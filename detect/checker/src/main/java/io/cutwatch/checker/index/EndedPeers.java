@@ -1,6 +1,8 @@
 package io.cutwatch.checker.index;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Queue;
 
 /**
@@ -16,6 +18,7 @@ final class EndedPeers {
   private record Entry(Timeline timeline, long bytes) {}
 
   private final Queue<Entry> oldestFirst = new ArrayDeque<>();
+  private final List<Timeline> fetched = new ArrayList<>();
   private long bytes;
   private long mostBytes;
 
@@ -23,7 +26,20 @@ final class EndedPeers {
     mostBytes = memoryBytes;
   }
 
-  /** Call when a history may have ended, or has got its peers back. */
+  /** Returns the peers of one that is shelved, and notes that they are back in the heap. */
+  synchronized long[] fetch(Timeline timeline) {
+    fetched.add(timeline);
+    return timeline.summaries().shelvedPeers();
+  }
+
+  /** Call it while no task runs, and no pass is ahead. */
+  void unshelve(Timeline timeline) {
+    if (timeline.declared.isShelved()) {
+      timeline.unshelvePeers(fetch(timeline));
+    }
+  }
+
+  /** Call when a history may have ended. */
   synchronized void offer(Timeline timeline) {
     if (canShelve(timeline)) {
       var entry = new Entry(timeline, ENTRY_BYTES + (long) Long.BYTES * timeline.peerCount());
@@ -32,13 +48,15 @@ final class EndedPeers {
     }
   }
 
-  /** Call it while no task runs. */
+  /** Call it while no task runs, and no pass is ahead. */
   synchronized void shelveSurplus() {
+    fetched.forEach(this::offer);
+    fetched.clear();
     while (bytes > mostBytes) {
       Entry oldest = oldestFirst.remove();
       bytes -= oldest.bytes;
       if (canShelve(oldest.timeline)) {
-        oldest.timeline.summaries().shelvePeers();
+        oldest.timeline.shelvePeers();
       }
     }
   }

@@ -31,6 +31,7 @@ public final class EventRow {
   static final int HAS_NOTE = 32;
   static final int HAS_VALUE = 64;
   static final int FLAG_SHIFT = 7;
+  static final int KEYED = 1 << FLAG_SHIFT;
   private static final int TYPE_MASK = 15;
 
   private final long[] words;
@@ -154,7 +155,15 @@ public final class EventRow {
   }
 
   private long timeAt(int entry) {
-    return words[entry + TIME] >>> HALF;
+    return timeIn(words[entry + TIME]);
+  }
+
+  static long timeIn(long firstWord) {
+    return firstWord >>> HALF;
+  }
+
+  static int typeIn(long firstWord) {
+    return (int) firstWord & TYPE_MASK;
   }
 
   public long time() {
@@ -171,7 +180,7 @@ public final class EventRow {
 
   /** RAISE, LOWER, or that of a record which changes no flag. */
   public int type() {
-    return (int) words[at + TIME] & TYPE_MASK;
+    return typeIn(words[at + TIME]);
   }
 
   public boolean raises() {

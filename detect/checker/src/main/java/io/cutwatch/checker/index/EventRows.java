@@ -30,7 +30,7 @@ final class EventRows {
     lists = new RowLists(ring, WALL);
   }
 
-  /** As {@link Rows#add}. */
+  /** As {@link Rows#list}. */
   void add(Page page, int first) {
     int[] timelines = new int[RowLists.BATCH];
     for (int at = page.start(Page.EVENTS), end = page.end(Page.EVENTS); at < end; ) {

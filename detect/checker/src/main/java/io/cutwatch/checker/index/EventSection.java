@@ -7,17 +7,13 @@ import static io.cutwatch.history.HistoryFormat.SKIP;
 
 import io.cutwatch.history.HistoryDecoder;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes a page's {@link EventRow}s. As with receives, changes wait to have their flags looked up
  * together.
  */
 final class EventSection {
-  /** Told of each change once its flag has been looked up. */
-  interface Tally {
-    /** {@code number} is the history's own for the flag. */
-    void count(int timeline, int number, int event);
-  }
 
   private static final int FULL_ROW_WORDS = 8 * EventRow.TEXT;
   private static final int NO_ROW = -1;
@@ -36,9 +32,6 @@ final class EventSection {
   private int count;
   private int named;
   private int header = NO_ROW;
-
-  @SuppressWarnings("UnusedVariable") // Written so that the compiler keeps the loads.
-  private long touched;
 
   int count() {
     return count;
@@ -62,7 +55,7 @@ final class EventSection {
     boolean keyed = type >= RAISE_KEY;
     int kind =
         (type == RAISE || type == RAISE_KEY ? RAISE : LOWER)
-            | (keyed ? 1 << EventRow.FLAG_SHIFT : 0)
+            | (keyed ? EventRow.KEYED : 0)
             | (noted ? EventRow.HAS_NOTE : 0)
             | (record.hasValue() ? EventRow.HAS_VALUE : 0);
     int number = (int) record.argument();
@@ -129,19 +122,22 @@ final class EventSection {
     }
   }
 
-  /** Gives the changes since the last call, which are all of one band, the run's numbers. */
-  void nameFlags(Band band, Tally tally) {
-    for (int event = named; event < count; event++) {
-      touched += band.flags[Band.slotOf(timeline(event))].touch(events[FIELDS * event + NUMBER]);
-    }
+  /**
+   * Gives the changes since the last call, which are all of one band, the run's numbers.
+   *
+   * @param tally gets the {@link Tally} of each, unless it is null
+   */
+  void nameFlags(SlotLists flags, @Nullable Draft tally) {
     for (; named < count; named++) {
       int number = events[FIELDS * named + NUMBER];
       if (number != NO_FLAG) {
         int timeline = timeline(named);
-        int flag = band.flags[Band.slotOf(timeline)].flag(number);
+        int flag = (int) flags.get(Band.slotOf(timeline), number);
         EventRow.addToKind(draft.words, offset(named), flag << EventRow.FLAG_SHIFT);
         mark(events[FIELDS * named + HEADER], flag);
-        tally.count(timeline, number, named);
+        if (tally != null) {
+          Tally.write(tally, timeline, number, draft.words[offset(named)]);
+        }
       }
     }
   }

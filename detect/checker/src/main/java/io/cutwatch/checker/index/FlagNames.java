@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -29,8 +30,11 @@ public final class FlagNames {
   private final Map<String, Integer> numbers = new HashMap<>();
   private final List<String> names = new ArrayList<>();
 
-  /** By half their numbers. It is replaced whole, since histories are decoded on many threads. */
-  private volatile BitSet gauges = new BitSet();
+  /** Names that encoders have numbered beside the shards, which see them only once settled. */
+  private Map<String, Integer> fresh = new LinkedHashMap<>();
+
+  /** By half their numbers. */
+  private final BitSet gauges = new BitSet();
 
   /** The flags, plain or keyed, that some process has declared in that very shape. */
   private final BitSet declared = new BitSet();
@@ -74,18 +78,19 @@ public final class FlagNames {
     FlagsOnly.derived(condition).terms().stream()
         .map(Term::flag)
         .filter(name -> DerivedFlag.isDerived(name) && find(name, false) == NONE)
-        .forEach(this::number);
+        .forEach(this::settle);
   }
 
-  /** {@code shapes} is the argument of a FLAG record. */
-  synchronized void declare(String name, long shapes) {
-    int plain = number(name);
+  /** Returns the plain flag. {@code shapes} is the argument of a FLAG record. */
+  synchronized int declare(String name, long shapes) {
+    int plain = settle(name);
     if (shapes != HistoryFormat.FLAG_KEYED) {
       markDeclared(plain);
     }
     if (shapes != HistoryFormat.FLAG_PLAIN) {
       markDeclared(plain + 1);
     }
+    return plain;
   }
 
   private synchronized void markDeclared(int flag) {
@@ -93,20 +98,25 @@ public final class FlagNames {
     declared.set(flag);
   }
 
-  /** Returns the plain flag. */
+  /** Returns the plain flag. Encoders may call this at once, and beside the shards. */
   synchronized int number(String name) {
-    return numbers.computeIfAbsent(
-        name,
-        added -> {
-          names.add(added);
-          heapBytes += BYTES_PER_NAME + BYTES_PER_CHARACTER * added.length();
-          if (HistoryFormat.isGaugeFlag(added)) {
-            var more = (BitSet) gauges.clone();
-            more.set(names.size());
-            gauges = more;
-          }
-          return 2 * names.size();
-        });
+    int plain = find(name, false);
+    return plain != NONE
+        ? plain
+        : fresh.computeIfAbsent(name, added -> 2 * (names.size() + fresh.size() + 1));
+  }
+
+  /** The same, but all can {@link #find} it. Call it while no task runs. */
+  private synchronized int settle(String name) {
+    int plain = number(name);
+    numbers.putAll(fresh);
+    for (String added : fresh.keySet()) {
+      names.add(added);
+      heapBytes += BYTES_PER_NAME + BYTES_PER_CHARACTER * added.length();
+      gauges.set(names.size(), HistoryFormat.isGaugeFlag(added));
+    }
+    fresh = fresh.isEmpty() ? fresh : new LinkedHashMap<>();
+    return plain;
   }
 
   synchronized long heapBytes() {
@@ -121,7 +131,7 @@ public final class FlagNames {
 
   void load(Loader in) {
     for (int left = in.nextInt(); left > 0; left--) {
-      number(in.nextText());
+      settle(in.nextText());
     }
     Arrays.stream(in.nextInts()).forEach(this::markDeclared);
   }

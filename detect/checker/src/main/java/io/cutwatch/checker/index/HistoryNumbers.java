@@ -21,9 +21,10 @@ final class HistoryNumbers {
   /** By a history's hash, the number that was last found. */
   private int[] guesses = new int[1];
 
-  private volatile boolean overflowed;
+  private boolean refused;
+  private boolean overflowed;
 
-  /** Whether some history has been refused a number. */
+  /** Whether some history had been refused a number by the last {@link #settle}. */
   boolean hasOverflowed() {
     return overflowed;
   }
@@ -46,7 +47,7 @@ final class HistoryNumbers {
     if (!fresh.containsKey(history)) {
       int number = settled.size() + fresh.size();
       if (number == PackedPoint.MAX_TIMELINES) {
-        overflowed = true;
+        refused = true;
         return NONE;
       }
       fresh.put(history, number);
@@ -78,6 +79,7 @@ final class HistoryNumbers {
 
   /** Returns how many histories there are. Call it while no task runs. */
   int settle() {
+    overflowed = refused;
     if (!fresh.isEmpty()) {
       freshHistories.forEachOrderedLong(this::settle);
       freshHistories.clear();

@@ -9,6 +9,7 @@ import io.cutwatch.checker.scratch.Saver;
 import io.cutwatch.history.HistoryDecoder;
 import java.util.OptionalLong;
 import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The records that have been read of one history, found by Lamport time or by position. */
@@ -17,6 +18,7 @@ public abstract sealed class IndexedRecords extends RecordState permits Timeline
   private static final int RECEIVES_BETWEEN_SUMMARIES = 512;
 
   final RunIndex run;
+  final DeclaredFlags flags;
   private final long history;
   private final ReadProgress readProgress;
   private final Blocks blocks;
@@ -28,7 +30,8 @@ public abstract sealed class IndexedRecords extends RecordState permits Timeline
   private long openedWall = NO_WALL;
 
   IndexedRecords(RunIndex run, long history, int number) {
-    super(run.tables(), number);
+    super(run.tables().indexed, number);
+    flags = run.tables().flags[number];
     this.run = run;
     this.history = history;
     readProgress =
@@ -64,29 +67,33 @@ public abstract sealed class IndexedRecords extends RecordState permits Timeline
     summaries.freeThrough(run.base().cutoff(history).time());
   }
 
-  /** At the end of the record that was just encoded. */
-  void startBlock(long offset, HistoryDecoder record) {
-    markBlock(offset);
-    Block.Start start = startOf(offset, record);
-    long[] summary = summaries.takeIfDue(offset, start.time(), run.recordsRead());
-    run.tables()
-        .bandOf(number())
-        .scratchWrites
-        .add(
-            () -> {
-              blocks.start(start);
-              summaries.add(start.time(), summary);
-            });
-  }
-
-  private static Block.Start startOf(long offset, HistoryDecoder record) {
-    return new Block.Start(offset, record.time(), record.position(), record.wall());
-  }
-
   /** Takes the OPEN record, which ends at this offset. */
   void startRecords(HistoryDecoder open, long endOffset) {
     openedWall = open.wall();
-    blocks.start(startOf(endOffset, open));
+    blocks.start(new Block.Start(endOffset, open.time(), open.position(), open.wall()));
+  }
+
+  /** The encoders' state of the history. It is the same as this while no pass is ahead. */
+  private RecordState encoded() {
+    return new RecordState(run.tables().encoded, number());
+  }
+
+  /** Moves its peers from the heap to the scratch. For this and the next, no pass may be ahead. */
+  void shelvePeers() {
+    summaries.savePeersWithTimes();
+    encoded().declared.shelvePeers(peerCount());
+    run.tables().mirror(number());
+  }
+
+  void unshelvePeers(long[] peers) {
+    encoded().declared.unshelvePeers(peers);
+    run.tables().mirror(number());
+  }
+
+  void declareFlag(int flag) {
+    long before = flags.heapBytes();
+    flags.add(flag);
+    run.countFlagBytes(flags.heapBytes() - before);
   }
 
   public long history() {
@@ -118,7 +125,8 @@ public abstract sealed class IndexedRecords extends RecordState permits Timeline
    * timeline. It looks at no record, only at its peers.
    */
   public boolean heardNothingBeyond(long time, long[] known) {
-    // The peers' times leave out what was read before a snapshot was loaded.
+    // The peers' times leave out what was read before a snapshot was loaded. An encoder may be
+    // raising them, which can only turn a yes into a no.
     boolean whole = summaries.hasWholeVector();
     for (int i = 0; i < declared.peerCount(); i++) {
       long peer = peerWord(i);
@@ -278,6 +286,7 @@ public abstract sealed class IndexedRecords extends RecordState permits Timeline
     readProgress.save(out);
     blocks.save(out);
     summaries.save(out);
+    flags.save(out);
     run.frontier().save(out, number());
   }
 
@@ -287,8 +296,15 @@ public abstract sealed class IndexedRecords extends RecordState permits Timeline
     super.load(in);
     readProgress.load(in);
     blocks.load(in);
+    RecordState encoded = encoded();
+    encoded.copyFrom(this);
+    encoded.declared.band().summaryMarks()[2 * Band.slotOf(number())] = blockStart();
     // The entries of a vector clock are recorded before the event that they belong to.
-    summaries.load(in, isDirect() || !isOpened() ? known() : known() + 1);
+    summaries.load(in, encoded.declared, isDirect() || !isOpened() ? known() : known() + 1);
+    flags.load(in);
+    run.countFlagBytes(flags.heapBytes());
+    IntStream.range(0, flags.count()).map(flags::flag).forEach(encoded.declared::addFlag);
+    run.tables().mirror(number());
     blocksTime = known();
     blocksPosition = position();
     PageLog log = run.log();

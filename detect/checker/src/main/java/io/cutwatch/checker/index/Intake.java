@@ -1,12 +1,10 @@
 package io.cutwatch.checker.index;
 
 import io.cutwatch.checker.Overflow;
-import io.cutwatch.checker.TaskRunner;
 import io.cutwatch.model.Pieces;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /**
@@ -72,7 +70,8 @@ final class Intake {
   /** The queue was dropped, and it has been swamped ever since. */
   private boolean backlogHasAll;
 
-  private long records;
+  /** The tasks of the pass that has begun. */
+  private List<DecodeTask> chosen = List.of();
 
   /** The intake may hold so much in bytes that it has fetched, beside its pages. */
   Intake(RunIndex run, long memoryBytes, Overflow overflow) {
@@ -203,14 +202,25 @@ final class Intake {
     return Math.max(MIN_PASS_BYTES, Math.min(memoryBytes / 8, wanted));
   }
 
-  /** Reads one step's bytes, in one pass over the histories. */
-  void read(TaskRunner tasks) {
+  /** Chooses one pass's bytes, and returns the tasks that read them. */
+  List<Runnable> beginPass(int parallelism) {
     if (flooded && !pages.hasSpilled()) {
       dropFlood();
     }
     flooded = false;
-    if (hasBacklog()) {
-      readPass(tasks, passBytes());
+    return hasBacklog() ? plan(parallelism, passBytes()) : List.of();
+  }
+
+  /** Call once those tasks have ended. */
+  void endPass() {
+    if (!chosen.isEmpty()) {
+      run.addNamedTimelines();
+      piecesOfPass.clear();
+      backlog.endPass(
+          chosen.stream().mapToLong(task -> task.backlogBytesRead).sum(),
+          chosen.stream().mapToLong(task -> task.readAheadBytesMade).sum());
+      chosen.forEach(task -> task.missed.forEach(timeline -> backlog.add(timeline.number())));
+      chosen = List.of();
     }
     backlogHasAll &= backlog.isSwamped();
     pages.dropAllIfDiskFailed();
@@ -229,7 +239,7 @@ final class Intake {
     return backlog.isSwamped() || (!backlog.isEmpty() && backlog.dueBytes() < pages.length());
   }
 
-  private void readPass(TaskRunner tasks, long passBytes) {
+  private List<Runnable> plan(int parallelism, long passBytes) {
     List<QueuedPage> taken = new ArrayList<>();
     boolean wait = pagesWaitForBacklog();
     Predicate<QueuedPage> isDue = page -> !wait || !backlog.hasAny(page.timelines());
@@ -239,7 +249,7 @@ final class Intake {
       bytes += page.length();
     }
     bytes += backlog.beginPass(2 * passBytes - bytes);
-    int count = tasksFor(bytes + (backlog.farBehind.isEmpty() ? 0 : passBytes), tasks);
+    int count = tasksFor(bytes + (backlog.farBehind.isEmpty() ? 0 : passBytes), parallelism);
     piecesOfPass.sort(taken, run.all().size());
     var work =
         new DecodeTask.Work(
@@ -252,46 +262,29 @@ final class Intake {
             backlog.readAheadSize(memoryBytes),
             backlog.freeReadAheads(memoryBytes) / count,
             count);
-    List<DecodeTask> chosen = decodeTasks(count);
+    chosen = decodeTasks(count);
     chosen.forEach(decodeTask -> decodeTask.assign(work));
     List<Runnable> all = new ArrayList<>(chosen);
     if (pages.hasSpilled()) {
-      // Early, since it may be the longest. The first task tells the runner the kind of them all.
-      all.add(1, pages::writeBehind);
+      all.add(
+          () -> {
+            pages.writeBehind();
+            pages.readAhead(3 * passBytes);
+          });
     }
-    tasks.runAll(all);
-    run.addNamedTimelines();
-    piecesOfPass.clear();
-
-    backlog.endPass(
-        chosen.stream().mapToLong(task -> task.backlogBytesRead).sum(),
-        chosen.stream().mapToLong(task -> task.readAheadBytesMade).sum());
-    publish(chosen, tasks);
+    return all;
   }
 
-  static int tasksFor(long bytes, TaskRunner tasks) {
-    return (int)
-        Math.max(1, Math.min(Math.min(MAX_TASKS, tasks.parallelism()), bytes / BYTES_PER_TASK));
+  static int tasksFor(long bytes, int parallelism) {
+    return (int) Math.max(1, Math.min(Math.min(MAX_TASKS, parallelism), bytes / BYTES_PER_TASK));
   }
 
   private List<DecodeTask> decodeTasks(int count) {
-    while (decodeTasks.size() < count) {
-      decodeTasks.add(new DecodeTask(run, decodeTasks.size()));
+    List<HistoryReader> readers = run.readers(count);
+    for (int number = decodeTasks.size(); number < count; number++) {
+      decodeTasks.add(new DecodeTask(run, number, readers.get(number)));
     }
     return decodeTasks.subList(0, count);
-  }
-
-  private void publish(List<DecodeTask> chosen, TaskRunner tasks) {
-    chosen.forEach(task -> task.missed.forEach(timeline -> backlog.add(timeline.number())));
-    List<Consumer<List<Page>>> chores = new ArrayList<>();
-    chores.add(run.changes()::add);
-    chores.add(encoded -> run.tables().writeToScratch());
-    if (pages.hasSpilled()) {
-      chores.add(encoded -> pages.readAhead(3 * passBytes()));
-    }
-    List<Transposer> parts = chosen.stream().map(task -> task.transposer).toList();
-    records += run.log().endPass(parts, chores, tasks);
-    run.changed();
   }
 
   void updateWatermark(long nowNanos) {
@@ -304,11 +297,6 @@ final class Intake {
 
   long unreadBytes() {
     return pages.length() + backlog.dueBytes() + unpaged.length();
-  }
-
-  /** How many receives and events have been read since this checker was made or restored. */
-  long records() {
-    return records;
   }
 
   Watermark watermark() {

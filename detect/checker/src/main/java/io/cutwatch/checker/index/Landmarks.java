@@ -79,15 +79,19 @@ public final class Landmarks {
         || (before > 1 && earlier.get(before - 2).isBetween(target, least, from, time));
   }
 
-  /** Takes a timeline's {@link ReceiveRow}. Tasks may call this at once. */
-  void heard(int timeline, long[] page, int at) {
-    if (newest.mayGainFollower(timeline) && frontier.isDirect(timeline)) {
-      newest.extendFuture(page, at);
+  /** Takes a page's receives. Tasks may call this at once. */
+  void heard(Page page) {
+    for (int at = page.start(Page.RECEIVES), end = page.end(Page.RECEIVES); at < end; ) {
+      var row = new ReceiveRow(page.words, at);
+      if (newest.mayGainFollower(row.timeline()) && frontier.isDirect(row.timeline())) {
+        newest.extendFuture(page.words, at);
+      }
+      at = row.end();
     }
   }
 
   /**
-   * Call while no decode task runs, once they have read so many records.
+   * Call once a pass of so many records has been listed.
    *
    * @param sample gives a {@link PackedPoint} word of a recent receive, as a place for the next
    *     landmark; or 0

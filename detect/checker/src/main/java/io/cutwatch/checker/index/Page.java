@@ -11,14 +11,23 @@ package io.cutwatch.checker.index;
  * events:    {@link EventRow}s, likewise
  * changes:   the {@link ChangeList}: the same events, by flag and bucket of keys
  * rare:      {@link RareRecords}: all that concerns a history as a whole
+ * progress:  the {@link Progress} of each history that was read
+ * tally:     each change's flag by its history's own number, for the {@link DeclaredFlags}
+ * blocks:    {@link BlockStarts}, some with a summary
  * </pre>
+ *
+ * The sections from the rare records on are its <em>news</em>, which the index takes only once.
  */
 final class Page {
   static final int RECEIVES = 0;
   static final int EVENTS = 1;
   static final int CHANGES = 2;
   static final int RARE = 3;
-  private static final int RECORDS = 4;
+  static final int PROGRESS = 4;
+  static final int TALLY = 5;
+  static final int BLOCKS = 6;
+  static final int SECTIONS = 7;
+  private static final int RECORDS = SECTIONS;
   static final int HEADER_WORDS = RECORDS + 1;
 
   /** One is ended once it has this much, so it is still in the cache when it is taken in. */
@@ -47,7 +56,7 @@ final class Page {
     return new Page(draft.words, 0, PageRing.GONE);
   }
 
-  /** The copy lacks the rare records, which are taken only once. */
+  /** The copy lacks the news. */
   Page copyTo(PageRing ring) {
     long place = ring.append(words, start, end(CHANGES) - start);
     int offset = PageRing.offset(place);

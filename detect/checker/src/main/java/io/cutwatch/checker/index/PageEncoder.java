@@ -12,6 +12,7 @@ import static io.cutwatch.history.HistoryFormat.SKIP;
 
 import io.cutwatch.history.CorruptHistoryException;
 import io.cutwatch.history.HistoryDecoder;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -27,15 +28,27 @@ final class PageEncoder {
   private final Consumer<Page> sink;
 
   /** At the end of the last record that was taken, unless one was refused. */
-  final HistoryDecoder record = new HistoryDecoder();
+  private final HistoryDecoder record = new HistoryDecoder();
 
   private final Draft draft = new Draft();
   private final ReceiveSection receives = new ReceiveSection(draft);
   private final EventSection events = new EventSection();
-  private final EventSection.Tally tally = this::count;
+
   private final RadixSort sort = new RadixSort();
   private final Draft rare = new Draft();
+  private final Draft progress = new Draft();
+  private final Draft tally = new Draft();
+  private final Draft blocks = new Draft();
+
+  /** In the order of their sections. */
+  private final List<Draft> news = List.of(rare, progress, tally, blocks);
+
   private int receiveCount;
+
+  /**
+   * About how many records of the whole run have been encoded, to tell which histories are hubs.
+   */
+  long runRecords;
 
   /** That of the records that wait to be written. */
   private @Nullable Band band;
@@ -59,13 +72,12 @@ final class PageEncoder {
   }
 
   /**
-   * Takes a history's next records, until the bytes run out or it has reached the time. If it has a
-   * numbering, it also stops where a block is due, and only then returns true.
+   * Takes a history's next records, until the bytes run out or it has reached the time.
    *
    * @param offsetOfIndex0 where the array would start in the history
    * @throws CorruptHistoryException once it has taken all before a record that no history has
    */
-  boolean encode(
+  void encode(
       RecordState history, byte[] bytes, int from, int to, long offsetOfIndex0, long untilTime) {
     Declarations declared = history.declared;
     if (band != declared.band()) {
@@ -86,13 +98,12 @@ final class PageEncoder {
         if (numbering != null && history.isBlockDue(offsetOfIndex0 + accepted)) {
           writeWaiting(history);
           if (!history.awaitsEvent()) {
-            return true;
+            BlockStarts.write(blocks, history, offsetOfIndex0 + accepted, runRecords);
           }
         }
       } while (accepted < to
           && record.time() < untilTime
           && takeOne(history, bytes, offsetOfIndex0));
-      return false;
     } finally {
       receives.endRun(history);
     }
@@ -106,6 +117,17 @@ final class PageEncoder {
   /** Call before it goes on to another history, or finishes. */
   void leave() {
     events.endRow();
+  }
+
+  /** The same, and has the pages say how far this one has been read. */
+  void leave(RecordState history, long readBytes, long triedBytes) {
+    leave();
+    Progress.write(progress, history, readBytes, triedBytes);
+  }
+
+  /** Has the pages say that the rest of the history cannot be read. */
+  void giveUp(RecordState history, String cause) {
+    RareRecords.writeUnreadable(rare, history.number(), cause);
   }
 
   private int firstPeer(Declarations declared) {
@@ -186,30 +208,18 @@ final class PageEncoder {
   void writeWaiting() {
     if (band != null) {
       receiveCount +=
-          receives.write(shelvedPeers == null ? band.peers : shelvedPeers, numbering != null);
-      events.nameFlags(band, tally);
+          receives.write(shelvedPeers == null ? band.peers.words : shelvedPeers, numbering != null);
+      events.nameFlags(band.flags, numbering == null ? null : tally);
     }
     if (draft.size + events.draft.size + rare.size > Page.FULL_WORDS) {
       seal();
     }
   }
 
-  private void count(int timeline, int number, int event) {
-    EventRow change = events.event(event);
-    long time = change.time();
-    int flag = change.flag();
-    if (numbering != null
-        && band != null
-        && numbering.flags.isChange(flag, change.hasValue())
-        && band.countChange(Band.slotOf(timeline), number, flag, change.raises())) {
-      RareRecords.writeFirstRaise(rare, timeline, flag, time);
-    }
-  }
-
   /** Hands over all that it has taken. */
   void finish() {
     writeWaiting();
-    if (draft.size + events.draft.size + rare.size > Page.HEADER_WORDS) {
+    if (draft.size + events.draft.size + rare.size + progress.size > Page.HEADER_WORDS) {
       seal();
     }
   }
@@ -218,18 +228,21 @@ final class PageEncoder {
     Page.endSection(draft, Page.RECEIVES);
     int eventsStart = draft.size;
     events.endRow();
-    draft.addAll(events.draft);
+    draft.add(events.draft.words, 0, events.draft.size);
     Page.endSection(draft, Page.EVENTS);
     if (numbering != null) {
       ChangeList.write(events, eventsStart, sort, draft);
     }
     Page.endSection(draft, Page.CHANGES);
-    draft.addAll(rare);
-    Page.endSection(draft, Page.RARE);
+    for (int section = Page.RARE; section < Page.SECTIONS; section++) {
+      Draft own = news.get(section - Page.RARE);
+      draft.add(own.words, 0, own.size);
+      own.size = 0;
+      Page.endSection(draft, section);
+    }
     sink.accept(Page.of(draft, receiveCount + events.count()));
     draft.size = Page.HEADER_WORDS;
     receiveCount = 0;
     events.clear();
-    rare.size = 0;
   }
 }

@@ -3,7 +3,7 @@ package io.cutwatch.checker.index;
 import io.cutwatch.checker.TaskRunner;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * The pages of a stretch of the run, in the order in which they were read, with what searches need
@@ -32,6 +32,9 @@ final class PageLog {
   private long memoryBytes;
   private long records;
 
+  /** The ring has pages that are not listed yet, and must keep them. */
+  private boolean hasPassAhead;
+
   PageLog(RunIndex run, long startTime) {
     this.startTime = startTime;
     this.run = run;
@@ -43,7 +46,13 @@ final class PageLog {
     boolean shrinks = bytes < memoryBytes;
     memoryBytes = bytes;
     landmarks.resize(bytes);
-    makeRoom(shrinks ? Integer.MAX_VALUE : 0);
+    if (!hasPassAhead) {
+      makeRoom(shrinks ? Integer.MAX_VALUE : 0);
+    }
+  }
+
+  void beginPass() {
+    hasPassAhead = true;
   }
 
   /** Call while no task runs, before anything concerns so many timelines. */
@@ -55,28 +64,35 @@ final class PageLog {
   }
 
   /**
-   * Ends a pass, once its tasks have ended. Returns how many receives and events they added.
+   * Lists and transposes a pass's pages, once its tasks have ended. Returns how many receives and
+   * events they have.
    *
-   * @param meanwhile any other work that may run beside that, which is given the pass's pages
+   * @param chores any other work that may run beside that
    */
-  long endPass(List<Transposer> parts, List<Consumer<List<Page>>> meanwhile, TaskRunner tasks) {
-    List<Page> pages = new ArrayList<>();
-    for (Transposer part : parts) {
-      pages.addAll(part.pages);
-      part.pages.clear();
-      part.omitMisfits(frontier);
-    }
+  long endPass(List<Transposer> parts, List<Runnable> chores, TaskRunner tasks) {
+    List<Page> pages = Transposer.pagesOf(parts);
     long added = pages.stream().mapToLong(Page::records).sum();
     records += added;
+    parts.forEach(part -> part.omitMisfits(frontier));
     while (writers.size() < parts.size()) {
       writers.add(new TransposeTask(frontier, hearers, writers.size()));
     }
     writers.forEach(writer -> writer.assign(parts, timelines));
-    // The first task tells the runner the kind of them all.
-    List<Runnable> all = new ArrayList<>(writers.subList(0, parts.size()));
-    meanwhile.forEach(work -> all.add(1, () -> work.accept(pages)));
-    all.add(1, () -> landmarks.update(added, () -> sample(pages), run.liveCount(), timelines));
+    List<Runnable> all = new ArrayList<>();
+    var unlisted = new AtomicInteger(parts.size());
+    for (Transposer part : parts) {
+      all.add(
+          () -> {
+            part.listPages();
+            if (unlisted.decrementAndGet() == 0) {
+              landmarks.update(added, () -> sample(pages), run.liveCount(), timelines);
+            }
+          });
+    }
+    all.addAll(chores);
+    all.addAll(writers.subList(0, parts.size()));
     tasks.runAll(all);
+    hasPassAhead = false;
     makeRoom(1 + timelines / PASSES_PER_SHRINKING);
     return added;
   }

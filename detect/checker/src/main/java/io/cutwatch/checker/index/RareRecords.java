@@ -1,5 +1,7 @@
 package io.cutwatch.checker.index;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.cutwatch.history.HistoryDecoder;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -7,7 +9,7 @@ import java.util.Arrays;
 /**
  * Reads a page's records that concern a history as a whole, such as its opening, flags' names,
  * notes, gaps, doubts, restarts and end. They are copied as they were stored, so the common records
- * need no room for anything that these say. Each flag's first raise is noted here too.
+ * need no room for anything that these say. So is why the rest of a history is unreadable.
  *
  * <pre>
  * entry:  timeline, kind, the record's length; the time, position and wall time before the record;
@@ -16,9 +18,9 @@ import java.util.Arrays;
  */
 final class RareRecords {
   /** Beside the types of records. */
-  static final int FIRST_RAISE = -2;
+  static final int UNREADABLE = -2;
 
-  // The kinds, which are otherwise FIRST_RAISE. That has its flag in place of a position.
+  // The kinds, which are otherwise UNREADABLE. That has its cause in place of a record.
   private static final int UNOPENED = 0;
   private static final int VECTOR = 1;
   private static final int DIRECT = 2;
@@ -35,36 +37,39 @@ final class RareRecords {
   /** At the present record. */
   final HistoryDecoder record = new HistoryDecoder();
 
-  private final Page page;
+  private final long[] words;
+  private final int end;
   private int at;
   private int next;
   private int type;
+  private String cause = "";
 
   /** Starts before the first. */
-  RareRecords(Page page) {
-    this.page = page;
-    next = page.start(Page.RARE);
+  RareRecords(long[] words, int start, int end) {
+    this.words = words;
+    this.end = end;
+    next = start;
   }
 
   /** For a record that the history's state has yet to take. */
   static void write(Draft draft, RecordState before, byte[] bytes, int from, int to, long end) {
     int kind = before.isDirect() ? DIRECT : before.isOpened() ? VECTOR : UNOPENED;
-    add(draft, before.number(), kind, to - from);
-    add(draft, before.known(), before.position(), before.latestWall(), end);
-    int words = wordsFor(to - from);
-    int at = draft.extend(words);
-    byte[] padded = Arrays.copyOf(Arrays.copyOfRange(bytes, from, to), Long.BYTES * words);
-    ByteBuffer.wrap(padded).asLongBuffer().get(draft.words, at, words);
+    draft.addAll(before.number(), kind, to - from);
+    draft.addAll(before.known(), before.position(), before.latestWall(), end);
+    addBytes(draft, Arrays.copyOfRange(bytes, from, to));
   }
 
-  static void writeFirstRaise(Draft draft, int timeline, int flag, long time) {
-    add(draft, timeline, FIRST_RAISE, 0, time, flag, 0, 0);
+  static void writeUnreadable(Draft draft, int timeline, String cause) {
+    byte[] text = cause.getBytes(UTF_8);
+    draft.addAll(timeline, UNREADABLE, text.length, 0, 0, 0, 0);
+    addBytes(draft, text);
   }
 
-  private static void add(Draft draft, long... words) {
-    for (long word : words) {
-      draft.add(word);
-    }
+  private static void addBytes(Draft draft, byte[] bytes) {
+    int length = wordsFor(bytes.length);
+    int at = draft.extend(length);
+    byte[] padded = Arrays.copyOf(bytes, Long.BYTES * length);
+    ByteBuffer.wrap(padded).asLongBuffer().get(draft.words, at, length);
   }
 
   private static int wordsFor(int bytes) {
@@ -74,7 +79,7 @@ final class RareRecords {
   /** Moves on to the next record, or returns false if there is none. */
   boolean next() {
     at = next;
-    if (at == page.end(Page.RARE)) {
+    if (at == end) {
       return false;
     }
     int length = (int) word(LENGTH);
@@ -86,14 +91,15 @@ final class RareRecords {
       record.resume(kind == DIRECT, word(TIME), word(POSITION), wallBefore());
     }
     ByteBuffer bytes = ByteBuffer.allocate(Long.BYTES * wordsFor(length));
-    bytes.asLongBuffer().put(page.words, at + RECORD, wordsFor(length));
+    bytes.asLongBuffer().put(words, at + RECORD, wordsFor(length));
     record.feed(bytes.array(), 0, length);
-    type = kind == FIRST_RAISE ? FIRST_RAISE : record.next();
+    type = kind == UNREADABLE ? UNREADABLE : record.next();
+    cause = kind == UNREADABLE ? new String(bytes.array(), 0, length, UTF_8) : "";
     return true;
   }
 
   private long word(int field) {
-    return page.words[at + field];
+    return words[at + field];
   }
 
   int type() {
@@ -104,8 +110,9 @@ final class RareRecords {
     return (int) word(TIMELINE);
   }
 
-  int firstRaisedFlag() {
-    return (int) word(POSITION);
+  /** For one that is {@link #UNREADABLE}. */
+  String cause() {
+    return cause;
   }
 
   long wallBefore() {

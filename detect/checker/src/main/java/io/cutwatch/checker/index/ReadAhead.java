@@ -33,27 +33,24 @@ final class ReadAhead {
   }
 
   /** Tells the source what {@link #fetch} will read. */
-  void prefetch(HistorySource source, Timeline timeline) {
-    source.prefetch(timeline.history(), timeline.readProgress().readBytes(), nextLength(timeline));
+  void prefetch(HistorySource source, long history, ByteCounts progress) {
+    source.prefetch(history, progress.readBytes(), nextLength(progress));
   }
 
   /** Replaces the bytes by the first that are unread. */
-  void fetch(HistorySource source, Timeline timeline) {
-    start = timeline.readProgress().readBytes();
-    length = nextLength(timeline);
-    source.read(timeline.history(), start, bytes, length);
+  void fetch(HistorySource source, long history, ByteCounts progress) {
+    start = progress.readBytes();
+    length = nextLength(progress);
+    source.read(history, start, bytes, length);
   }
 
   /** Tells the source what the next fetch will read, once these bytes are spent. */
-  void prefetchFollowing(HistorySource source, Timeline timeline, boolean pastDue) {
-    ReadProgress progress = timeline.readProgress();
+  void prefetchFollowing(HistorySource source, long history, ByteCounts progress, boolean pastDue) {
     long left = (pastDue ? progress.unreadBytes() : progress.dueBytes()) - length;
-    source.prefetch(
-        timeline.history(), start + length, (int) Math.min(bytes.length, Math.max(0, left)));
+    source.prefetch(history, start + length, (int) Math.min(bytes.length, Math.max(0, left)));
   }
 
-  private int nextLength(Timeline timeline) {
-    ReadProgress progress = timeline.readProgress();
+  private int nextLength(ByteCounts progress) {
     long wanted = progress.dueBytes() > 0 ? progress.dueBytes() : progress.unreadBytes();
     return (int) Math.min(bytes.length, wanted);
   }

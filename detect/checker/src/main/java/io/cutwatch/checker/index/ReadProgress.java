@@ -13,7 +13,7 @@ public final class ReadProgress extends ByteCounts {
   private String corruption = "";
 
   ReadProgress(ReadTables tables, int timeline, long preludeBytes, long baseOffset) {
-    super(tables);
+    super(tables, true);
     moveTo(timeline);
     start(preludeBytes, baseOffset);
   }
@@ -30,7 +30,6 @@ public final class ReadProgress extends ByteCounts {
 
   void corrupt(String cause) {
     corruption = cause;
-    stopReading();
   }
 
   public boolean isListed() {
@@ -44,7 +43,7 @@ public final class ReadProgress extends ByteCounts {
 
   /** Whether some bytes up to this length have yet to come, and could be read if they did. */
   boolean lacks(long length) {
-    return length > Math.max(confirmedBytes(), triedBytes()) && corruption.isEmpty();
+    return length > Math.max(confirmedBytes(), triedBytes());
   }
 
   boolean isReadToListedEnd() {

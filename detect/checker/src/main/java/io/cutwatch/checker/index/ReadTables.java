@@ -3,53 +3,34 @@ package io.cutwatch.checker.index;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/**
- * What reading needs to know of each timeline, side by side in the order of their numbers. A pass
- * goes through them as a stream. In objects of their own, each piece would cost a dozen cache
- * misses.
- */
+/** What reading needs to know of each timeline, by its number. */
 final class ReadTables {
+  /** The encoders' own, which no shard reads. They may be a pass ahead of the index's. */
+  final RecordTables encoded = new RecordTables();
+
+  /** The index's, which follow the pages that it takes in. */
+  final RecordTables indexed = new RecordTables();
+
   long[] byteCounts = {};
-  long[] recordStates = {};
+  DeclaredFlags[] flags = {};
 
   /** Bytes from the store that have yet to be read. Only a history in a backlog has any. */
   @Nullable ReadAhead[] readAheads = {};
 
-  private Band[] bands = {};
-
-  /** Call while no task runs. */
+  /** Call for each timeline in turn, while no task runs. */
   void add(int timeline) {
-    int band = timeline / Band.TIMELINES;
-    if (band == bands.length) {
-      bands = Arrays.copyOf(bands, band + band / 4 + 1);
-      byteCounts = Arrays.copyOf(byteCounts, bands.length * Band.TIMELINES * ByteCounts.WORDS);
-      recordStates = Arrays.copyOf(recordStates, bands.length * Band.TIMELINES * RecordState.WORDS);
-      readAheads = Arrays.copyOf(readAheads, bands.length * Band.TIMELINES);
+    encoded.add(timeline);
+    indexed.add(timeline);
+    if (timeline == flags.length) {
+      flags = Arrays.copyOf(flags, timeline + timeline / 16 + 1);
+      byteCounts = Arrays.copyOf(byteCounts, flags.length * ByteCounts.WORDS);
+      readAheads = Arrays.copyOf(readAheads, flags.length);
     }
-    if (Band.slotOf(timeline) == 0) {
-      bands[band] = new Band();
-    }
+    flags[timeline] = new DeclaredFlags();
   }
 
-  /** Call after the decode tasks, and before anything reads blocks or summaries. */
-  void writeToScratch() {
-    for (Band band : bands) {
-      if (band != null && !band.scratchWrites.isEmpty()) {
-        band.scratchWrites.forEach(Runnable::run);
-        band.scratchWrites.clear();
-      }
-    }
-  }
-
-  long declaredBytes() {
-    long bytes = 0;
-    for (Band band : bands) {
-      bytes += band == null ? 0 : band.heapBytes();
-    }
-    return bytes;
-  }
-
-  Band bandOf(int timeline) {
-    return bands[timeline >> Band.SLOT_BITS];
+  /** Shows the index what the timeline has declared. Call it only while no pass is ahead. */
+  void mirror(int timeline) {
+    indexed.bandOf(timeline).mirror(encoded.bandOf(timeline));
   }
 }

@@ -5,8 +5,8 @@ import io.cutwatch.checker.scratch.Saver;
 import io.cutwatch.history.HistoryDecoder;
 
 /**
- * The part of a {@link Timeline} that its commonest records change: a view of words in the {@link
- * ReadTables}.
+ * The part of a {@link Timeline} that its commonest records change: a view of words in some {@link
+ * RecordTables}.
  */
 public sealed class RecordState permits IndexedRecords {
   static final int WORDS = 8;
@@ -38,11 +38,11 @@ public sealed class RecordState permits IndexedRecords {
   private static final long NOTE_WAITS = Long.MAX_VALUE;
 
   final Declarations declared;
-  private final ReadTables tables;
+  private final RecordTables tables;
   private int number;
   private int at;
 
-  RecordState(ReadTables tables, int timeline) {
+  RecordState(RecordTables tables, int timeline) {
     this.tables = tables;
     number = timeline;
     at = WORDS * timeline;
@@ -50,8 +50,8 @@ public sealed class RecordState permits IndexedRecords {
   }
 
   private RecordState(RecordState history, Block.Extent block) {
-    tables = new ReadTables();
-    tables.recordStates = new long[WORDS];
+    tables = new RecordTables();
+    tables.states = new long[WORDS];
     number = history.number;
     declared = history.declared;
     set(STAMPS, history.get(STAMPS) & ~OLD_KEYS);
@@ -72,12 +72,26 @@ public sealed class RecordState permits IndexedRecords {
     declared.moveTo(tables.bandOf(timeline), timeline);
   }
 
+  /** Adds its words to a page's progress. */
+  final void writeTo(Draft draft) {
+    draft.add(tables.states, at, WORDS);
+  }
+
+  /** Takes what {@link #writeTo} wrote. */
+  final void copyFrom(long[] words, int from) {
+    System.arraycopy(words, from, tables.states, at, WORDS);
+  }
+
+  final void copyFrom(RecordState other) {
+    copyFrom(other.tables.states, other.at);
+  }
+
   private long get(int word) {
-    return tables.recordStates[at + word];
+    return tables.states[at + word];
   }
 
   private void set(int word, long value) {
-    tables.recordStates[at + word] = value;
+    tables.states[at + word] = value;
   }
 
   /** Has the decoder go on from the last record that was read. */
@@ -106,6 +120,10 @@ public sealed class RecordState permits IndexedRecords {
 
   final void markBlock(long offset) {
     set(BLOCK_START, offset);
+  }
+
+  final long blockStart() {
+    return get(BLOCK_START);
   }
 
   final boolean isBlockDue(long offset) {

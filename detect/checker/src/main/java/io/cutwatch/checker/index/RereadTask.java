@@ -110,10 +110,6 @@ final class RereadTask implements Runnable {
   private void read(Place place) {
     Timeline timeline = place.timeline;
     RecordState state = place.state == null ? begin(place) : place.state;
-    if (timeline.declared.isShelved()) {
-      encoder.writeWaiting();
-      timeline.unshelvePeers();
-    }
     long until = Math.min(work.untilTime, timeline.known());
     for (encode(place, state, until);
         state.known() < until && bytesRead < work.mostBytes;

@@ -97,6 +97,7 @@ final class Rereading {
       if (done < Math.min(until, run.frontier().known(number))) {
         log.frontier.noteStamps(run.numbered(number));
         due.add(places.get(number));
+        run.endedPeers().unshelve(run.numbered(number));
       }
     }
     long bytes = due.isEmpty() ? 0 : decode(due, until, runner);
@@ -116,7 +117,7 @@ final class Rereading {
   }
 
   private long decode(List<RereadTask.Place> due, long until, TaskRunner runner) {
-    int count = Intake.tasksFor(run.passBytes(), runner);
+    int count = Intake.tasksFor(run.passBytes(), runner.parallelism());
     while (tasks.size() < count) {
       tasks.add(new RereadTask(run, log, tasks.size()));
     }

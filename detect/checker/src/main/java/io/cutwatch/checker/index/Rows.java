@@ -19,12 +19,10 @@ final class Rows {
     events.lists.makeRoom(timelines);
   }
 
-  /** Returns its own copy. Tasks may call this at once, for different timelines. */
-  Page add(Page encoded) {
-    Page page = encoded.copyTo(ring);
+  /** Lists the rows of a page in its ring. Tasks may call this at once, for different timelines. */
+  void list(Page page) {
     addReceives(page, receives, first);
     events.add(page, first);
-    return page;
   }
 
   static void addReceives(Page page, RowLists lists, int first) {

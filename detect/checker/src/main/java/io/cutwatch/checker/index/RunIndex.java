@@ -2,7 +2,6 @@ package io.cutwatch.checker.index;
 
 import io.cutwatch.checker.HistorySource;
 import io.cutwatch.checker.Overflow;
-import io.cutwatch.checker.TaskRunner;
 import io.cutwatch.checker.base.Base;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
@@ -29,7 +28,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The timelines of one run, which all of its watches share. It changes only while it is told of
- * bytes or facts, and in {@link #read}. At other times any number of threads may use it.
+ * bytes or facts, and while it takes in one of its {@link Passes}. At other times any number of
+ * threads may use it.
  */
 public final class RunIndex {
   /** When a process first raised a flag. */
@@ -53,6 +53,7 @@ public final class RunIndex {
   private final PageLog log;
   private final Revisit revisit;
   private final Intake intake;
+  private final Passes passes;
   private final Scratch scratch;
   private final Marks noMarks;
   private final EndedPeers endedPeers = new EndedPeers();
@@ -94,6 +95,7 @@ public final class RunIndex {
   private Map<Long, Long> stored = Map.of();
   private int endedCount;
   private long rereadBytes;
+  private long flagBytes;
   private long endsAndRestarts;
 
   /**
@@ -128,6 +130,7 @@ public final class RunIndex {
     revisit.resize(logBytes(memoryBytes));
     cache = new BlockCache(memoryBytes / 8);
     intake = new Intake(this, memoryBytes / 16, overflow);
+    passes = new Passes(this, intake);
     frontier = log.frontier;
     resizeAllowances(memoryBytes);
   }
@@ -171,7 +174,14 @@ public final class RunIndex {
 
   /** The heap that it holds for the flags and peers that histories have declared. */
   public long declaredBytes() {
-    return flagNames.heapBytes() + tables.declaredBytes();
+    return flagNames.heapBytes()
+        + tables.encoded.bandBytes()
+        + flagBytes
+        + DeclaredFlags.BYTES_PER_FIRST_RAISE * firstRaises.size();
+  }
+
+  void countFlagBytes(long more) {
+    flagBytes += more;
   }
 
   /** So many bytes of a history are confirmed. They are read from the source. */
@@ -202,12 +212,16 @@ public final class RunIndex {
     changed();
   }
 
-  /** Takes in some of what has come. */
-  public void read(TaskRunner tasks) {
-    intake.read(tasks);
+  public Passes passes() {
+    return passes;
   }
 
-  /** Call before each step of the watches. */
+  /** For the tasks of the pass that begins. */
+  List<HistoryReader> readers(int count) {
+    return passes.readers(count);
+  }
+
+  /** Call before each step of the watches, while no pass is ahead. */
   public void review(long nowNanos) {
     ageNanos +=
         lastStepNanos == NOT_STEPPED ? 0 : Math.min(MAX_STEP_NANOS, nowNanos - lastStepNanos);
@@ -251,12 +265,12 @@ public final class RunIndex {
 
   /** Whether some confirmed history has yet to be read. */
   public boolean hasBacklog() {
-    return intake.hasBacklog();
+    return passes.hasBacklog();
   }
 
   /** How many receives and events it has read since it was made. */
   public long recordsRead() {
-    return intake.records();
+    return passes.records();
   }
 
   /** How many bytes it has had to decode a second time, since they had left the log. */
@@ -279,7 +293,7 @@ public final class RunIndex {
 
   /** About how much confirmed history has yet to be read. */
   public long lagBytes() {
-    return intake.unreadBytes();
+    return passes.unreadBytes();
   }
 
   /** Tasks may ask only for one that exists. */
@@ -299,6 +313,7 @@ public final class RunIndex {
     boolean known = numbers.hasOverflowed();
     boolean admitted = numbers.of(history) != HistoryNumbers.NONE;
     if (!admitted && !known) {
+      addNamedTimelines();
       changed();
     }
     return admitted;

@@ -8,7 +8,6 @@ import io.cutwatch.checker.scratch.Saver;
 import io.cutwatch.checker.scratch.Scratch;
 import io.cutwatch.checker.scratch.Scratch.Arena;
 import java.util.function.LongConsumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Copies of one history's dependency vector, taken every so often. A search never scans behind the
@@ -24,15 +23,6 @@ public final class Summaries {
   /** What {@link #read} returns if there is no summary. */
   public static final long NONE = -1;
 
-  /** Keeps summaries to about a tenth of the history's size. */
-  private static final int HISTORY_BYTES_PER_ENTRY = 96;
-
-  /** A hub has a thirtieth of all records or more. Every search meets it, so it gets more. */
-  private static final int HUB_BYTES_PER_ENTRY = 24;
-
-  private static final int RUN_RECORDS_PER_HUB_BYTE = 10;
-  private static final int MIN_HUB_PEERS = 64;
-
   private static final int AFTER = 1;
   private static final int FIRST_WORD = 2;
   private static final int WORD_COUNT = 3;
@@ -45,8 +35,6 @@ public final class Summaries {
   private long freedEntries;
   private long freedWords;
   private long newestTime = NONE;
-  private long newestOffset;
-  private long newestRunRecords;
 
   /** A snapshot has the peers but not their times, so those start again where it is loaded. */
   private long vectorAfter;
@@ -61,37 +49,21 @@ public final class Summaries {
     this.declared = declared;
   }
 
-  /** Call where a block starts, with how many records of all histories have been read. */
-  long @Nullable [] takeIfDue(long offset, long time, long runRecords) {
-    long bytes = offset - newestOffset;
-    boolean isHub = bytes * RUN_RECORDS_PER_HUB_BYTE > runRecords - newestRunRecords;
-    long bytesPerEntry =
-        isHub && declared.peerCount() >= MIN_HUB_PEERS
-            ? HUB_BYTES_PER_ENTRY
-            : HISTORY_BYTES_PER_ENTRY;
-    if (bytes < bytesPerEntry * declared.peerCount() || time <= vectorAfter) {
-      return null;
+  /** Takes the summary of this time. */
+  void add(long time, long[] summary) {
+    if (time <= vectorAfter) {
+      return;
     }
-    newestOffset = offset;
-    newestRunRecords = runRecords;
-    return declared.copyPeers();
-  }
-
-  /** Saves any new peers, and the summary that was taken at this time, if one was. */
-  void add(long time, long @Nullable [] summary) {
     synchronized (scratch) {
-      savePeers();
-      if (summary != null) {
-        Lists entries = lists(ENTRY_WORDS);
-        words = list == NULL ? entries.create() : words;
-        list = list == NULL ? entries.create() : list;
-        long entry = entries.append(list, time);
-        scratch.set(entry + AFTER, vectorAfter);
-        scratch.set(entry + FIRST_WORD, wordLists().size(words));
-        scratch.set(entry + WORD_COUNT, summary.length);
-        wordLists().appendAll(words, summary, summary.length);
-        newestTime = time;
-      }
+      Lists entries = lists(ENTRY_WORDS);
+      words = list == NULL ? entries.create() : words;
+      list = list == NULL ? entries.create() : list;
+      long entry = entries.append(list, time);
+      scratch.set(entry + AFTER, vectorAfter);
+      scratch.set(entry + FIRST_WORD, wordLists().size(words));
+      scratch.set(entry + WORD_COUNT, summary.length);
+      wordLists().appendAll(words, summary, summary.length);
+      newestTime = time;
     }
   }
 
@@ -99,16 +71,19 @@ public final class Summaries {
     return vectorAfter == 0;
   }
 
-  private void savePeers() {
-    Lists peers = lists(1);
-    for (; savedPeerCount < declared.peerCount(); savedPeerCount++) {
-      savedPeers = savedPeers == NULL ? peers.create() : savedPeers;
-      peers.append(savedPeers, declared.peerWord(savedPeerCount));
+  /** Copies any new peers to the scratch, so that a snapshot need not hold them. */
+  void savePeers() {
+    synchronized (scratch) {
+      Lists peers = lists(1);
+      for (; savedPeerCount < declared.peerCount(); savedPeerCount++) {
+        savedPeers = savedPeers == NULL ? peers.create() : savedPeers;
+        peers.append(savedPeers, declared.peerWord(savedPeerCount));
+      }
     }
   }
 
-  /** Moves the peers from the heap to the scratch. */
-  void shelvePeers() {
+  /** Copies all peers to the scratch, with their times. */
+  void savePeersWithTimes() {
     synchronized (scratch) {
       Lists peers = lists(1);
       for (int i = 0; i < savedPeerCount; i++) {
@@ -116,7 +91,6 @@ public final class Summaries {
       }
       savePeers();
     }
-    declared.shelvePeers(savedPeerCount);
   }
 
   long shelvedPeer(int peer) {
@@ -187,34 +161,33 @@ public final class Summaries {
 
   void save(Saver out) {
     out.put(words).put(freedEntries).put(freedWords);
-    out.put(list).put(newestTime).put(newestOffset).put(savedPeers).put(savedPeerCount);
+    out.put(list).put(newestTime).put(savedPeers).put(savedPeerCount);
     out.put(declared.isShelved()).put(declared.peerCount() - savedPeerCount);
     for (int i = savedPeerCount; i < declared.peerCount(); i++) {
       out.put(PackedPoint.timeline(declared.peerWord(i)));
     }
-    declared.saveFlags(out);
   }
 
-  /** No receive that has been read is later than {@code lastTime}. */
-  void load(Loader in, long lastTime) {
+  /** The peers go to the encoders. No receive that has been read is later than {@code lastTime}. */
+  void load(Loader in, Declarations encoded, long lastTime) {
     words = in.nextLong();
     freedEntries = in.nextLong();
     freedWords = in.nextLong();
     list = in.nextLong();
     newestTime = in.nextLong();
-    newestOffset = in.nextLong();
+
     savedPeers = in.nextLong();
     savedPeerCount = in.nextInt();
     if (in.nextBoolean()) {
-      declared.shelvePeers(savedPeerCount);
+      encoded.shelvePeers(savedPeerCount);
     }
-    for (int i = declared.peerCount(); i < savedPeerCount; i++) {
-      declared.addPeer(PackedPoint.timeline(lists(1).get(savedPeers, i, 0)));
+    for (int i = encoded.peerCount(); i < savedPeerCount; i++) {
+      encoded.addPeer(PackedPoint.timeline(lists(1).get(savedPeers, i, 0)));
     }
     for (int left = in.nextInt(); left > 0; left--) {
-      declared.addPeer(in.nextInt());
+      encoded.addPeer(in.nextInt());
     }
-    declared.loadFlags(in);
+
     vectorAfter = lastTime;
   }
 }

@@ -64,8 +64,6 @@ public final class Timeline extends IndexedRecords {
   /** The same by the run's numbers for flags: how often each was raised, then how often lowered. */
   private final SparseCounts omittedByFlag = new SparseCounts();
 
-  private int filedFlags;
-
   Timeline(RunIndex run, long history, int number) {
     super(run, history, number);
     breaks = new Breaks(run.noMarks());
@@ -81,11 +79,10 @@ public final class Timeline extends IndexedRecords {
       case OPEN -> open(record, rare.endOffset());
       case FLAG -> {
         // In a trace, a flag of another shape is simply false.
-        run.flagNames().declare(record.text(), scripted ? 0 : record.argument());
-        fileOmitted(filedFlags++);
+        declareFlag(run.flagNames().declare(record.text(), scripted ? 0 : record.argument()));
+        fileOmitted(flags.count() - 1);
       }
-      case RareRecords.FIRST_RAISE ->
-          run.raisedFirst(new RunIndex.FirstRaise(this, rare.firstRaisedFlag(), record.time()));
+      case RareRecords.UNREADABLE -> readProgress().corrupt(rare.cause());
       case RAISE_KEY -> keySpelling.takeKey(record);
       case NOTE -> {
         // It is read from its block, if anyone asks.
@@ -109,7 +106,7 @@ public final class Timeline extends IndexedRecords {
       }
       case SIGNAL -> signals.add(record.time(), record.wall(), record.argument());
       case UNSTAMPED -> unstamped += record.argument();
-      case RAISED_TWICE -> raisedTwice.add(declared.flag((int) record.argument()), record.count());
+      case RAISED_TWICE -> raisedTwice.add(flags.flag((int) record.argument()), record.count());
       default -> throw new IllegalArgumentException("no record has type " + type);
     }
   }
@@ -148,12 +145,6 @@ public final class Timeline extends IndexedRecords {
     }
   }
 
-  /** For a task that is about to decode its records, while its peers are shelved. */
-  void unshelvePeers() {
-    declared.unshelvePeers(summaries().shelvedPeers());
-    run.endedPeers().offer(this);
-  }
-
   /** A live process that nobody sealed was found dead by its successor. A trace hides nothing. */
   private void noteDeath(HistoryDecoder restart, long wallBefore) {
     long foundWall = ended ? Math.min(deadBy, restart.wall()) : restart.wall();
@@ -168,12 +159,12 @@ public final class Timeline extends IndexedRecords {
   }
 
   public long changeCount(int flag, boolean raised) {
-    return declared.changeCount(flag, raised);
+    return flags.changeCount(flag, raised);
   }
 
   /** Whether any flag fell before its first raise, as one can in a prelude. */
   public boolean hasFallBeforeRaise() {
-    return declared.hasFallBeforeRaise();
+    return flags.hasFallBeforeRaise();
   }
 
   /** As {@link #changeCount}, with the changes in history that it never read, being trimmed. */
@@ -192,7 +183,7 @@ public final class Timeline extends IndexedRecords {
       boolean raised = kind % 2 == 0;
       int from = Base.indexOfChanges(number, keyed, raised);
       if (from < omitted.length && omitted[from] > 0) {
-        int flag = declared.flag(number) + (keyed ? 1 : 0);
+        int flag = flags.flag(number) + (keyed ? 1 : 0);
         omittedByFlag.add(indexOf(flag, raised), omitted[from]);
         if (raised) {
           run.raisedInTrimmed(flag);
@@ -203,11 +194,11 @@ public final class Timeline extends IndexedRecords {
 
   /** Whether the history has declared the name with this plain flag. */
   public boolean declares(int flag) {
-    return declared.hasFlag(flag);
+    return flags.has(flag);
   }
 
   public int declaredFlags() {
-    return declared.flagCount();
+    return flags.count();
   }
 
   /** Whether the history was played from a trace or a log. */
@@ -417,8 +408,7 @@ public final class Timeline extends IndexedRecords {
     deadBy = in.nextLong();
     omitted = in.nextLongs();
     omittedByFlag.clear();
-    filedFlags = declared.flagCount();
-    IntStream.range(0, filedFlags).forEach(this::fileOmitted);
+    IntStream.range(0, flags.count()).forEach(this::fileOmitted);
     raisedTwice.load(in);
     breaks.load(in);
     signals.load(in);

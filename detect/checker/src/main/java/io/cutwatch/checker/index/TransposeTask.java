@@ -161,7 +161,7 @@ final class TransposeTask implements Runnable {
 
   private void seal() {
     if (draft.size > Page.HEADER_WORDS) {
-      for (int section = Page.RECEIVES; section <= Page.RARE; section++) {
+      for (int section = Page.RECEIVES; section < Page.SECTIONS; section++) {
         Page.endSection(draft, section);
       }
       Rows.addReceives(Page.of(draft, 0).copyTo(lists.ring), lists, 0);

@@ -6,8 +6,9 @@ import java.util.List;
 import org.agrona.collections.LongArrayList;
 
 /**
- * Adds one task's pages to a {@link PageLog}, and sorts their receives by sender for the {@link
- * TransposeTask}s. It counts them as the pages come, and at the end puts each in its place.
+ * Copies one task's pages to the ring of a {@link PageLog}, and sorts their receives by sender for
+ * the {@link TransposeTask}s. It counts them as the pages come, and at the end puts each in its
+ * place.
  *
  * <pre>
  * hearer:  how long before the sender's latest time it was sent, lag, receiver
@@ -20,7 +21,7 @@ final class Transposer {
   static final int AGE_BITS = Long.SIZE - 1 - AGE_SHIFT;
 
   /** Those of the present pass. */
-  final List<Page> pages = new ArrayList<>();
+  private final List<Page> pages = new ArrayList<>();
 
   private final PageLog log;
 
@@ -41,7 +42,7 @@ final class Transposer {
   }
 
   void add(Page encoded) {
-    Page page = log.rows.add(encoded);
+    Page page = encoded.copyTo(log.ring);
     pages.add(page);
     for (int at = page.start(Page.RECEIVES), end = page.end(Page.RECEIVES); at < end; ) {
       var row = new ReceiveRow(page.words, at);
@@ -61,9 +62,24 @@ final class Transposer {
         of[2 * sender + 1]++;
         bands[sender >> Band.SLOT_BITS] = true;
       }
-      log.landmarks.heard(row.timeline(), page.words, at);
+
       at = row.end();
     }
+  }
+
+  static List<Page> pagesOf(List<Transposer> parts) {
+    List<Page> all = new ArrayList<>();
+    parts.forEach(part -> all.addAll(part.pages));
+    return all;
+  }
+
+  /** Shows the pages to the log's readers, none of which may run. */
+  void listPages() {
+    for (Page page : pages) {
+      log.rows.list(page);
+      log.landmarks.heard(page);
+    }
+    pages.clear();
   }
 
   /** Call once the task has added all its pages. */

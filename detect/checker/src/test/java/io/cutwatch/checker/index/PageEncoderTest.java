@@ -60,7 +60,7 @@ class PageEncoderTest {
   /** In ticks that end anywhere in a record. */
   private void encode(List<byte[]> histories, int mostBytes) {
     var numbers = new HistoryNumbers();
-    var tables = new ReadTables();
+    var tables = new RecordTables();
     for (int timeline = 0; timeline < PROCESSES; timeline++) {
       tables.add(numbers.of(timeline + 1));
     }
@@ -71,19 +71,16 @@ class PageEncoderTest {
       for (int i = 0; i < PROCESSES; i++) {
         var state = new RecordState(tables, i);
         int to = Math.min(histories.get(i).length, read[i] + random.nextInt(mostBytes));
-        while (encoder.encode(state, histories.get(i), read[i], to, 0, Long.MAX_VALUE)) {
-          read[i] = encoder.accepted();
-          state.markBlock(read[i]);
-        }
+        encoder.encode(state, histories.get(i), read[i], to, 0, Long.MAX_VALUE);
         read[i] = encoder.accepted();
-        encoder.leave();
+        encoder.leave(state, read[i], to);
       }
       encoder.finish();
     }
   }
 
   private void take(Page encoded) {
-    int length = encoded.end(Page.RARE);
+    int length = encoded.end(Page.BLOCKS);
     long[] words = new long[3 + length + Draft.SLACK];
     System.arraycopy(encoded.words, 0, words, 3, length);
     var page = new Page(words, 3, PageRing.GONE);
@@ -105,7 +102,8 @@ class PageEncoderTest {
       at += 1 + EventRow.length(words[at]);
     }
     takeChanges(page);
-    for (var rare = new RareRecords(page); rare.next(); ) {
+    var rare = new RareRecords(words, page.start(Page.RARE), page.end(Page.RARE));
+    while (rare.next()) {
       rareTypes.add(rare.type());
     }
   }
@@ -144,7 +142,7 @@ class PageEncoderTest {
     assertThat(receives).isEqualTo(heard);
     assertThat(byProcess).isEqualTo(events);
     assertThat(byFlag).isEqualTo(events);
-    assertThat(rareTypes).containsOnly(OPEN, FLAG, RESTART, RareRecords.FIRST_RAISE);
+    assertThat(rareTypes).containsOnly(OPEN, FLAG, RESTART);
   }
 
   private static void decode(int timeline, byte[] bytes, List<Receive> heard, List<Event> events) {

@@ -87,9 +87,33 @@ final class Indexing {
   }
 
   void step() {
-    run.read(TaskRunner.inOrder(pick(random, 1, 2, 5)));
+    TaskRunner runner = anyRunner();
+    run.passes().read(runner);
     walk();
     run.review(0);
+    // What follows may then meet an index whose encoders are a pass ahead of it.
+    run.passes().encodeAhead(runner, runner::runAll);
+  }
+
+  private TaskRunner anyRunner() {
+    int parallelism = pick(random, 1, 2, 5);
+    boolean ahead = random.nextBoolean();
+    return new TaskRunner() {
+      @Override
+      public int parallelism() {
+        return parallelism;
+      }
+
+      @Override
+      public void runAll(List<? extends Runnable> tasks) {
+        tasks.forEach(Runnable::run);
+      }
+
+      @Override
+      public boolean encodesAhead(boolean isBehind) {
+        return ahead;
+      }
+    };
   }
 
   /** Has old pages built again, as a matcher that is behind would. */

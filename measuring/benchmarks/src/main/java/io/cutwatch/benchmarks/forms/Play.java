@@ -137,10 +137,11 @@ final class Play implements Findings, TaskRunner {
   }
 
   @Override
-  public void runShards(List<? extends Runnable> tasks) {
+  public void runShards(List<? extends Runnable> tasks, List<Runnable> beside) {
     long before = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
     runAll(tasks);
     matchingNanos += ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - before;
+    runAll(beside);
   }
 
   @Override

@@ -1,0 +1,111 @@
+package io.cutwatch.checker.index;
+
+import io.cutwatch.checker.TaskRunner;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Takes new history into the index a pass at a time, in two stages. Tasks first encode a pass and
+ * sort it by sender, which they can do while the shards read the index. The index then takes it in,
+ * while no shard runs. In between, the pass is <em>ahead</em>, and counts as unread.
+ */
+public final class Passes {
+  private final RunIndex run;
+  private final Intake intake;
+  private final List<HistoryReader> readers = new ArrayList<>();
+
+  /** The readers of the pass that is ahead, if one is. */
+  private List<HistoryReader> ahead = List.of();
+
+  /** While tasks change the intake, what was unread before; otherwise negative. */
+  private long unreadAtStart = -1;
+
+  private long records;
+  private long recordsOfLast;
+
+  Passes(RunIndex run, Intake intake) {
+    this.run = run;
+    this.intake = intake;
+  }
+
+  /** Takes in the pass that is ahead or, with none, encodes one first. */
+  public void read(TaskRunner tasks) {
+    if (ahead.isEmpty() && intake.hasBacklog() && !tasks.encodesAhead(false)) {
+      encode(tasks, tasks::runAll);
+    }
+    takeIn(tasks);
+  }
+
+  /**
+   * Has the next pass encoded, if that is worth while. Call it only once the last has been taken
+   * in.
+   *
+   * @param runner runs the tasks, which may be none, beside any that only read the index
+   */
+  public void encodeAhead(TaskRunner tasks, Consumer<List<Runnable>> runner) {
+    if (intake.hasBacklog() && tasks.encodesAhead(intake.unreadBytes() > intake.passBytes())) {
+      encode(tasks, runner);
+    } else {
+      runner.accept(List.of());
+    }
+  }
+
+  private void encode(TaskRunner tasks, Consumer<List<Runnable>> runner) {
+    unreadAtStart = intake.unreadBytes();
+    runner.accept(intake.beginPass(tasks.parallelism()));
+    intake.endPass();
+    unreadAtStart = -1;
+  }
+
+  /** For the tasks of the pass that begins. */
+  List<HistoryReader> readers(int count) {
+    while (readers.size() < count) {
+      readers.add(new HistoryReader(run));
+    }
+    ahead = List.copyOf(readers.subList(0, count));
+    ahead.forEach(HistoryReader::begin);
+    run.log().beginPass();
+    return ahead;
+  }
+
+  /** Takes in the pass that is ahead, if one is. */
+  public void takeIn(TaskRunner tasks) {
+    if (ahead.isEmpty()) {
+      return;
+    }
+    List<HistoryReader> pass = ahead;
+    ahead = List.of();
+    run.addNamedTimelines();
+    pass.forEach(HistoryReader::updateTimelines);
+    List<Transposer> parts = pass.stream().map(reader -> reader.transposer).toList();
+    List<Page> pages = Transposer.pagesOf(parts);
+    List<Runnable> chores = new ArrayList<>();
+    chores.add(() -> run.changes().add(pages));
+    chores.add(() -> pass.forEach(HistoryReader::startBlocks));
+    pass.forEach(reader -> chores.add(reader::countChanges));
+    recordsOfLast = run.log().endPass(parts, chores, tasks);
+    records += recordsOfLast;
+    run.changed();
+  }
+
+  /** About how many records the next step will take in, even if it is to read nothing new. */
+  public long recordsAhead() {
+    return ahead.isEmpty() ? 0 : recordsOfLast;
+  }
+
+  boolean hasBacklog() {
+    return unreadAtStart >= 0 || !ahead.isEmpty() || intake.hasBacklog();
+  }
+
+  long unreadBytes() {
+    return unreadAtStart >= 0
+        ? unreadAtStart
+        : intake.unreadBytes() + ahead.stream().mapToLong(HistoryReader::bytes).sum();
+  }
+
+  /** How many receives and events have been taken in since this checker was made or restored. */
+  long records() {
+    return records;
+  }
+}
