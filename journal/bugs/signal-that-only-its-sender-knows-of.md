@@ -12,10 +12,13 @@ Kafka record filled a limit that is not the default.
 starts that are before it in real time. The lock wrapper knows at its acquire, so it announces the signal before the flag
 rises. Whoever has read the rise has then read the doubt, and an open interval waits for a sighting.
 
-**Still open.** A checker that has an interval's end but not yet a later signal reports the match, as it does for an
-interval of a third process that the sender had heard from. To rule those out, every detection would have to wait for
-every host: see [the two executions](stamp-that-does-not-fit-false-alarm.md). A stamp store that fails over to older data
-has acknowledged every call, so neither side has anything to record.
+**A second fix.** The hazard first covered only the sender's own intervals. It now covers any end in the signal's past: of
+each sender's signals that some start may follow, it takes the last, and searches that one's cone.
+
+**A limit.** A checker that has both intervals but not yet the signal reports the match. It then has the very records of
+[a run with no such signal](stamp-that-does-not-fit-false-alarm.md), whose match is real. A gap will not do, since it would
+have to replace every match that did not overlap in real time. Nor will waiting: every detection would wait for every
+host, and one dead host would stop them all. `UnsentStampsTest.aMatchDoesNotWaitForARelayWhoseHostIsLate` has that case.
 
 **Rejected.** A kind of DAMAGE in place of a new record: it would taint all that the sender does later. Asking the stamps
 whether a start came before the signal: the answer would depend on which histories had arrived.
@@ -26,4 +29,3 @@ intervals are gaps. `verify` does not read the record, so it is as lenient as be
 **Tests.** `UnsentStampsTest`, `TrimmedDoubtsTest.aSignalThatWasAnnouncedBeforeTheBaseStillCounts`, and three that were
 expected to fail: `StampedLocksTest.soIsOneThatLeftNothingInAnOutageThatNobodyElseSaw` and
 `aStampThatAnUnknownClientOwesIsNoFalseAlarmWhileItsProgramIdles`, and `KafkaStampsTest.soIsOneUnderAnotherLimitThanTheDefault`.
-`StampedLocksTest.aStoreThatFailsOverToOlderDataIsNoFalseAlarm` is expected to fail.

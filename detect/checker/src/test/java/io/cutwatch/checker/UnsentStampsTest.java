@@ -15,7 +15,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A signal that its sender knows to have no stamp is a gap only where a match depends on it. */
 @ParameterizedClass
@@ -100,16 +99,72 @@ class UnsentStampsTest {
   }
 
   @Test
-  @ExpectedToFail("A signal is a doubt only for the intervals of its own sender")
   void aStartAfterTheSignalOfARelayIsAGap() {
     ScriptedProbe relay = run.openLive("relay");
     takeTurn(a);
     send(a, relay);
     at(relay).sendLost();
     takeTurn(b);
-    at(a);
-    run.conclude(a, b, relay);
 
+    assertOnlyAGapOf(relay);
+  }
+
+  @Test
+  void aStartAfterTheSignalThatARelayAnnouncedEarlierIsAGap() {
+    ScriptedProbe relay = run.openLive("relay");
+    at(relay).announceSendLost();
+    takeTurn(a);
+    send(a, relay);
+    takeTurn(b);
+
+    assertOnlyAGapOf(relay);
+  }
+
+  @Test
+  void aSignalThatARelaySentBeforeItHeardOfTheEndIsNoGap() {
+    ScriptedProbe relay = run.openLive("relay");
+    for (int event = 0; event < 5; event++) {
+      at(relay).flag("busy").mark();
+    }
+    takeTurn(a);
+    at(relay).sendLost();
+    send(a, relay);
+    takeTurn(b);
+
+    assertThat(gapsAtTheEnd(relay)).isEmpty();
+    assertThat(run.detections).hasSize(1);
+  }
+
+  @Test
+  void aStartBeforeTheSignalOfARelayMatches() {
+    ScriptedProbe relay = run.openLive("relay");
+    takeTurn(a);
+    send(a, relay);
+    takeTurn(b);
+    at(relay).sendLost();
+
+    assertThat(gapsAtTheEnd(relay)).isEmpty();
+    assertThat(run.detections).hasSize(1);
+  }
+
+  /** The checker has the records of a run with no such signal, whose match must be reported. */
+  @Test
+  void aMatchDoesNotWaitForARelayWhoseHostIsLate() {
+    ScriptedProbe relay = run.openLive("relay");
+    takeTurn(a);
+    send(a, relay);
+    at(relay).sendLost();
+    takeTurn(b);
+    run.sight(now + SECOND, a, b);
+
+    assertThat(run.detections).hasSize(1);
+  }
+
+  private void assertOnlyAGapOf(ScriptedProbe relay) {
+    assertThat(gapsAtTheEnd(relay))
+        .singleElement()
+        .returns("relay", Gap::process)
+        .matches(gap -> gap.reason().startsWith("a stamp that it could not send"));
     assertThat(run.detections).isEmpty();
   }
 
@@ -187,10 +242,12 @@ class UnsentStampsTest {
   }
 
   /** Both live until now. */
-  private List<Gap> gapsAtTheEnd() {
+  private List<Gap> gapsAtTheEnd(ScriptedProbe... others) {
     at(a);
     at(b);
-    return run.conclude(a, b).gaps();
+    return run.conclude(
+            Stream.concat(Stream.of(a, b), Stream.of(others)).toArray(ScriptedProbe[]::new))
+        .gaps();
   }
 
   private Hold take(ScriptedProbe process) {

@@ -3,10 +3,11 @@ package io.cutwatch.checker.index;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
 import io.cutwatch.history.HistoryFormat;
+import java.util.function.LongPredicate;
 
 /** The signals that left one history's process with no stamp, and those that it announced. */
 public final class Signals {
-  /** What {@link #wallFrom} gives if none follows. */
+  /** Stands for a signal if none follows. */
   public static final long NONE = Long.MAX_VALUE;
 
   private final Breaks breaks;
@@ -39,6 +40,26 @@ public final class Signals {
   public long wallFrom(long eventTime) {
     long next = Math.max(records.freed(), records.countBy(eventTime - 1));
     return next == records.size() ? NONE : records.value(next) >> 1;
+  }
+
+  /**
+   * The time of the last record at or after this one whose least wall time passes the test, or
+   * {@link #NONE}. One that is announced may leave until the next record, or else {@code known}.
+   */
+  public long lastFrom(long eventTime, long known, LongPredicate byWall) {
+    long next = known;
+    for (long i = records.size() - 1; i >= records.freed(); i--) {
+      boolean isAhead = (records.value(i) & 1) == HistoryFormat.SIGNAL_AHEAD;
+      long time = isAhead ? Math.min(next, breaks.nextRestart(records.time(i))) : records.time(i);
+      if (time < eventTime) {
+        break;
+      }
+      if (byWall.test(records.value(i) >> 1)) {
+        return time;
+      }
+      next = records.time(i);
+    }
+    return NONE;
   }
 
   /** Keeps the last one up to this time, as a prelude does. */

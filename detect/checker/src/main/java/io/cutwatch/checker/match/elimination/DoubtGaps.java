@@ -78,10 +78,9 @@ public final class DoubtGaps {
     }
   }
 
-  /** The same for a signal that the head's own process sent with no stamp. */
-  void passOverSent(Intervals head, List<? extends Intervals> parts) {
+  /** The same for a signal that left with no stamp, no earlier than this point. */
+  void passOverSent(Intervals head, List<? extends Intervals> parts, TimedPoint sent) {
     if (mayName(parts)) {
-      TimedPoint sent = TimedPoint.ofEvent(head.timeline(), head.end());
       count(parts, () -> gapAt(sent, describe(head, parts), Gap::ofUnsentStamp));
     }
   }

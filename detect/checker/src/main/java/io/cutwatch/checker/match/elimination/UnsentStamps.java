@@ -1,22 +1,29 @@
 package io.cutwatch.checker.match.elimination;
 
+import io.cutwatch.checker.causality.Answer;
+import io.cutwatch.checker.causality.Cone;
 import io.cutwatch.checker.causality.RealTime;
 import io.cutwatch.checker.causality.TimedPoint;
+import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Signals;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.match.pattern.LeastBinding;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The hazard that a head's process sent a signal with no stamp after the head's end. Nobody knows
- * who got it, so it may be a cause of any start that is not before it in real time.
+ * The hazard that a signal with no stamp followed a head's end, on its own process or on one that
+ * had heard of that. Nobody knows who got it, so it may be a cause of any start that is not before
+ * it in real time.
  */
 final class UnsentStamps implements Hazard {
   private final WatchContext watch;
   private final RealTime realTime;
+  private List<Timeline> senders = List.of();
+  private long sendersVersion = -1;
 
   UnsentStamps(WatchContext watch) {
     this.watch = watch;
@@ -30,11 +37,55 @@ final class UnsentStamps implements Hazard {
       TimedPoint signal = signalAfter(head);
       if (signal != null && !realTime.outlasts(signal, heads.timedStarts())) {
         found.add(obstacleOf(head, heads));
+      } else if (!head.isOpen() && head.mayEnd()) {
+        senders().stream()
+            .filter(relay -> relay != head.timeline())
+            .map(relay -> obstacleAt(relay, head, heads))
+            .filter(Objects::nonNull)
+            .findFirst()
+            .ifPresent(found::add);
       }
     }
     // The first obstacle is named, so it must not depend on which history appeared first.
     found.sort(Comparator.comparing(each -> each.head().timeline(), LeastBinding.BY_NAME));
     return found;
+  }
+
+  private List<Timeline> senders() {
+    RunIndex run = watch.run();
+    if (sendersVersion != run.version()) {
+      sendersVersion = run.version();
+      senders =
+          run.opened().stream()
+              .filter(each -> !each.signals().isEmpty())
+              .sorted(LeastBinding.BY_NAME)
+              .toList();
+    }
+    return senders;
+  }
+
+  /** Of the relay's signals that some other start may follow, the last has heard the most. */
+  private @Nullable Obstacle obstacleAt(Timeline relay, Intervals head, Heads heads) {
+    List<TimedPoint> others =
+        heads.timedStarts().stream().filter(start -> start.timeline() != head.timeline()).toList();
+    long time =
+        relay
+            .signals()
+            .lastFrom(
+                head.end(),
+                relay.known(),
+                wall -> !realTime.outlasts(new TimedPoint(relay, head.end(), wall, wall), others));
+    if (time == Signals.NONE) {
+      return null;
+    }
+    Cone past = watch.handoffs().cones().of(relay, time);
+    Answer heard = past.contains(head.timeline(), head.end());
+    if (heard == Answer.YES) {
+      TimedPoint sent = TimedPoint.ofEvent(relay, time);
+      return Obstacle.undecidable(
+          head, () -> watch.doubtGaps().passOverSent(head, heads.parts(), sent));
+    }
+    return heard == Answer.NO ? null : Obstacle.ofMissingRecords(head, heard, past.awaited());
   }
 
   /** The earliest that such a signal may have left, or null if none is known to follow the head. */
@@ -60,7 +111,8 @@ final class UnsentStamps implements Hazard {
   private Obstacle obstacleOf(Intervals head, Heads heads) {
     if (!head.isOpen()) {
       List<? extends Intervals> parts = heads.parts();
-      return Obstacle.undecidable(head, () -> watch.doubtGaps().passOverSent(head, parts));
+      TimedPoint sent = TimedPoint.ofEvent(head.timeline(), head.end());
+      return Obstacle.undecidable(head, () -> watch.doubtGaps().passOverSent(head, parts, sent));
     }
     long needed =
         heads.timedStarts().stream()
