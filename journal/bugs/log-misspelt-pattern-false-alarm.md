@@ -6,17 +6,22 @@ Found by a tester, a model.
 
 **Cause.** A pattern that matched nothing was taken at its word wherever it could not hide a match.
 
-**Fix.** Until a pattern has matched, each event is searched for words that differ from the pattern's in case or by one
-letter. If the pattern would match with those, and never does match, its flag is left out of the histories, so that its
-watches end `incomplete`. Standard error names the event. A first form refused the log, and a tester showed that this hid
-other watches' detections, as with `ERROR` beside `error=nil`, and that `release` passed for a misspelt `released`. A change at
-the end of a word no longer counts.
+**A first fix** searched the events for words that differ from the pattern's in case or by one letter, and left such a flag
+out. A pattern with the wrong word altogether, such as `released` for `dropped`, still gave a false alarm. That log cannot be
+told from one in which no lock is released.
 
-**What stays.** A pattern that names the wrong word altogether, such as `released` for `dropped`, still defines its flag.
-That log cannot be told from one in which no lock is released, or none is taken, and those are the bugs that such watches
-are for. A gap there would take away true detections that 0.4.0 gave, as
-[it once did](log-second-watch-hides-detection.md).
+**Fix.** No spelling is guessed. A pattern that matched nothing makes its flag unknown wherever it could have matched: a
+`raise` everywhere, and a `lower` from the host's next event after the rise. The flag is played as the patterns say, and a
+[marker](../../docs/formats.md#caveats) shows from where it is unknown. A match that needs the flag's value there becomes a gap. Two
+holders whose rises are concurrent are still reported, whichever events were their releases.
 
-**Cost.** A right pattern that matches nothing costs its own watches their matches beside a word like one of its own, until it ends in `|$.`.
+**A wrong turn.** We first played such a flag as falling at the next event, with a gap for each watch that this might hide. A healthy
+log whose only leader never resigns then ended `incomplete`, though no choice of the release gives it a match.
 
-**Tests.** `CheckLogTest.aMisspeltPatternIsNoFalseAlarm`. `norIsOneThatNamesTheWrongWord` is expected to fail.
+**Not taken.** Leaving the flag out, which loses those detections too. A gap in the host's history, which
+[costs other watches their verdicts](log-second-watch-hides-detection.md).
+
+**Cost.** A true match that rests on "nobody ever released it" or "nobody ever took it" is a gap until the pattern ends in `|$.`. So is
+one with a limit on time, or with a host's later keys.
+
+**Tests.** `CheckLogTest.aMisspeltPatternIsNoFalseAlarm`, whose cases with `resigned` and `droppes` demanded the false alarm.

@@ -8,8 +8,10 @@ Left open by [the fix for flags of another shape](keyed-flag-watched-without-key
 
 **Fix.** A watch takes no turns while such a `NOT` term's processes have set only keys with other numbers. A base keeps the numbers of parts of every keyed flag of each history, in place of a note for each term.
 
-**Not taken.** Waiting for the first key. A right watch whose `NOT` flag is never raised would then report nothing until the finish, and trim nothing. So a match that is found before any key has been read is still reported, and the gap then stands beside it. Until that key, the right and the wrong watch have the same records, so a gap in place of the match would also hide every match of a right watch whose flag is never raised.
+**A second fix.** A match that was found before any key had been read was still reported, and the gap came later. Such a match is now held back until some process sets a key with the term's number of parts, or the run is whole. A flag that never had a key is false whatever its shape, so the match then stands.
 
-**Cost.** Trimming waits with the watch, as for a misspelt flag. Making a base looks at each raised key's text. Keys that 0.4.0 trimmed are unknown.
+We had first rejected waiting, since a right watch whose flag is never raised would trim nothing. But only a watch that has a match needs to wait. Declaring the number of parts would need a new call in every probe, and would leave today's programs exposed.
 
-**Tests.** `ShapesTest` and `TrimmedPartsTest`. `aTermWithNotHoldsWhileItsFlagHasHadNoKey` and `itDoesNotIfTheFirstKeyWillHaveOtherParts` are the two runs, and the second is expected to fail.
+**Cost.** A right watch whose flag is never raised reports its matches only at the finish. Trimming waits with the watch, as for a misspelt flag. Making a base looks at each raised key's text. Keys that 0.4.0 trimmed are unknown.
+
+**Tests.** `ShapesTest` and `TrimmedPartsTest`. `aMatchUnderNotIsAGapIfTheFirstKeyHasOtherParts` was expected to fail.

@@ -35,7 +35,9 @@ class CheckLogTest {
           raise: took|$. => f@a AND f@b => 1
           raise: took, lower: lost|$. => done@a AND NOT f@a => 0
           raise: dropped => f@b => 0
-          raise: handoff => done@a AND NOT f@a => 1
+          raise: handoff => done@a AND NOT f@a => 3
+          raise: handoff|$. => done@a AND NOT f@a => 1
+          raise: took, lower: freed => f@a AND f@b => 1
           """)
   void aPatternThatMatchesNothingPassesOnlyIfItSaysThatItMay(String rule, String when, int status)
       throws IOException {
@@ -59,15 +61,16 @@ class CheckLogTest {
           raise: took, lower: dropped => f@a AND f@b => 0
           raise: took, lower: dropped => done@b AND NOT f@b => 0
           raise: took, lower: droped|$. => f@a AND f@b => 1
-          raise: took, lower: droppes => f@a AND f@b => 1
-          raise: took, lower: resigned => f@a AND f@b => 1
+          raise: took, lower: droppes => f@a AND f@b => 3
+          raise: took, lower: resigned => f@a AND f@b => 3
+          raise: grabbed, lower: dropped => done@b AND NOT f@b => 3
           """)
   void aMisspeltPatternIsNoFalseAlarm(String rule, String when, int status) throws IOException {
     String log = "a {'a':1}|took|a {'a':2}|dropped that lock|b {'a':2,'b':1}|took, done|";
     Outcome outcome = checkWith(log, rule, "w: " + when).expect(status);
 
     if (status == 3) {
-      assertThat(outcome.err()).contains("flags.yaml:2: the pattern", "seems misspelt", "|$.");
+      assertThat(outcome.err()).contains("flags.yaml:2: the pattern", "|$.");
     }
   }
 
@@ -76,11 +79,14 @@ class CheckLogTest {
       delimiterString = " => ",
       textBlock =
           """
-          raise: handoff => done@a AND NOT f@a => detected => f@a AND f@b
+          raise: handoff => done@a AND NOT done@b => detected => f@a AND f@b
           raise: handoff => done@a AND done@b => never-held => f@a AND f@b
+          raise: handoff => done@b AND NOT f@b => never-held => done@a AND NOT f@a
           raise: took, lower: freed => done@a AND done@b => never-held => done@a AND NOT f@a
           raise: took, lower: freed => done@b AND NOT f@b => never-held => done@$p AND NOT f@$p
-          raise: took, lower: freed => f@a AND f@b => never-held => done@a AND NOT f@a
+          raise: took, lower: freed => done@a AND NOT f@b => detected => done@a AND f@a
+          raise: took, lower: freed => f@a AND f@b => never-held => done@a AND f@a
+          raise: took, lower: freed => f@a => detected => done@a AND NOT f@a
           """)
   void aPatternThatMatchesNothingCostsOnlyTheWatchThatItCouldHide(
       String rule, String when, String verdict, String hidden) throws IOException {
@@ -90,7 +96,7 @@ class CheckLogTest {
 
     assertThat(watches.at("/0/verdict").asText()).isEqualTo(verdict);
     assertThat(watches.at("/1/verdict").asText()).isEqualTo("incomplete");
-    assertThat(watches.at("/1/gaps/0/reason").asText()).startsWith("no event matches the pattern");
+    assertThat(watches.at("/1/gaps/0/advice").asText()).contains("end the pattern with `|$.`");
   }
 
   @Test
@@ -101,17 +107,6 @@ class CheckLogTest {
     JsonNode report = checkWith(log, "raise: ERROR", watches).expect(1).json();
 
     assertThat(report.findValuesAsText("verdict")).containsExactly("detected", "incomplete");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "a log in which no lock is released looks the same",
-      withExceptions = AssertionError.class)
-  void norIsOneThatNamesTheWrongWord() throws IOException {
-    String log = "a {'a':1}|took|a {'a':2}|dropped|b {'a':2,'b':1}|took|";
-
-    assertThat(checkWith(log, "raise: took, lower: released", "w: f@a AND f@b").status())
-        .isNotEqualTo(1);
   }
 
   @Test

@@ -60,11 +60,6 @@ final class CompiledFlag {
     return lower != null && lower.mayBeMisspelt();
   }
 
-  /** If so, nothing is known of the flag. One that never rose needs no lowering. */
-  boolean seemsMisspelt() {
-    return raise.seemsMisspelt() || (lower != null && raise.hasMatched() && lower.seemsMisspelt());
-  }
-
   /** An event of a host that is not watched still shows that a pattern is spelt right. */
   void trySpelling(Regex.Match event, String host) {
     try {

@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.mozilla.javascript.EcmaError;
 
@@ -29,16 +28,12 @@ final class CompiledPattern {
   private final Regex regex;
   private final Map<String, Regex> withHosts = new HashMap<>();
   private final PatternSlips.@Nullable Correction correction;
-  private final Respelling respelling;
   private final boolean isAscii;
   private final boolean hasEscapeThatNfcReplaces;
   private boolean matched;
 
   /** Why it failed to match an event that it was plainly meant for. */
   private @Nullable String slip;
-
-  /** The same, where the event may as well be about something else. */
-  private @Nullable String misspelling;
 
   CompiledPattern(RegexEngine engine, FlagRule.Pattern pattern) {
     this.engine = engine;
@@ -47,7 +42,6 @@ final class CompiledPattern {
     hasEscapeThatNfcReplaces =
         !Normalizer.isNormalized(PatternSlips.unescaped(pattern.source()), NFC);
     correction = validCorrection(engine, pattern);
-    respelling = new Respelling(pattern.source());
     isAscii = pattern.source().chars().allMatch(c -> c < 0x80);
   }
 
@@ -109,23 +103,7 @@ final class CompiledPattern {
       slip =
           correction.cause() + "; '" + correction.source() + "' would match " + Names.excerpt(text);
     }
-    if (!matched && misspelling == null && !mayMatchNothing()) {
-      misspelling = misspellingOf(text, host);
-    }
     return matches;
-  }
-
-  private @Nullable String misspellingOf(String text, String host) {
-    for (String source : respelling.after(text)) {
-      try {
-        if (withHost(source, host).find(text, 0) != null) {
-          return ", and seems misspelt: '" + source + "' would match " + Names.excerpt(text);
-        }
-      } catch (BadInputException e) {
-        // A pattern that the user did not write is no reason to refuse the log.
-      }
-    }
-    return null;
   }
 
   /** As {@code [\\u2100-\\u214f]} finds the ohm sign, which NFC turns into a letter. */
@@ -189,12 +167,8 @@ final class CompiledPattern {
     return pattern.source().endsWith(OR_NEVER);
   }
 
-  boolean seemsMisspelt() {
-    return misspelling != null;
-  }
-
   String perhapsMisspelt() {
-    return matchesNothing() + Objects.requireNonNullElse(misspelling, "") + ADVICE;
+    return matchesNothing() + ADVICE;
   }
 
   /** Refuses a pattern that only a slip has kept from matching. */

@@ -62,6 +62,17 @@ final class HostFlags {
         .flatMap(name -> negated.stream().filter(term -> term.isAbout(name)));
   }
 
+  /**
+   * The true flags whose {@code lower} matched nothing, and so may have been meant for the next
+   * event.
+   */
+  List<String> perhapsLowered() {
+    return trueFlags.entrySet().stream()
+        .filter(flag -> !flag.getValue().isEmpty() && flag.getKey().mayMissLowerings())
+        .map(flag -> flag.getKey().rule().name())
+        .toList();
+  }
+
   /** Takes every flag as unknown, and returns the changes that make them all false. */
   Set<Change> forget() {
     Set<Change> changes = new LinkedHashSet<>();

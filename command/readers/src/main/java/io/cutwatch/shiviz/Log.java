@@ -1,5 +1,6 @@
 package io.cutwatch.shiviz;
 
+import io.cutwatch.history.Caveats;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.trace.Trace;
 import io.cutwatch.watch.Names;
@@ -17,7 +18,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -79,9 +79,7 @@ public record Log(
     watches.forEach(watch -> watch.checkRoster(roster));
     watches.forEach(watch -> watch.checkCounts(List.copyOf(hosts.names())));
     List<LogText> files = sections.stream().map(Section::source).toList();
-    Playback playback =
-        new Playback(
-            files, hosts.names(), flagsOf, watches, namesOf(flags, CompiledFlag::seemsMisspelt));
+    Playback playback = new Playback(files, hosts.names(), flagsOf, watches);
     List<Event> order = causality.order();
     if (reader.hasDaylessTimes()) {
       Midnight.pass(order, watches.stream().anyMatch(w -> w.condition().wallKeyword() != null));
@@ -95,22 +93,26 @@ public record Log(
         reader.hasDaylessTimes());
   }
 
-  /** See {@link UnmatchedPattern}. */
+  /** See {@link UnmatchedPattern}. Every host declares them. */
   private static List<String> markers(
       List<CompiledFlag> flags, Collection<HostFlags> hosts, List<Watch> watches) {
-    Set<String> neverRaised = namesOf(flags, CompiledFlag::mayMissRaisings);
+    Set<String> neverRaised =
+        flags.stream()
+            .filter(CompiledFlag::mayMissRaisings)
+            .map(flag -> flag.rule().name())
+            .collect(Collectors.toSet());
     return Stream.concat(
             watches.stream()
                 .flatMap(watch -> watch.condition().terms().stream())
-                .filter(term -> !term.negated() && neverRaised.contains(term.flag())),
-            hosts.stream().flatMap(HostFlags::perhapsHidden))
+                .filter(term -> neverRaised.contains(term.flag()))
+                .map(
+                    term ->
+                        term.negated()
+                            ? Caveats.mayBeTrue(term.flag())
+                            : UnmatchedPattern.marker(term)),
+            hosts.stream().flatMap(HostFlags::perhapsHidden).map(UnmatchedPattern::marker))
         .distinct()
-        .map(UnmatchedPattern::marker)
         .toList();
-  }
-
-  private static Set<String> namesOf(List<CompiledFlag> flags, Predicate<CompiledFlag> test) {
-    return flags.stream().filter(test).map(flag -> flag.rule().name()).collect(Collectors.toSet());
   }
 
   /** Refuses a watch that could only ever be reported as never held. */

@@ -1,11 +1,14 @@
 package io.cutwatch.shiviz;
 
+import io.cutwatch.history.Caveats;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.trace.Script;
 import io.cutwatch.trace.Trace;
+import io.cutwatch.watch.FlagName;
 import io.cutwatch.watch.Watch;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -24,6 +27,7 @@ final class Playback {
   private static final class Host {
     final HostFlags flags;
     final ChangeOrder order;
+    final Set<String> unsure = new HashSet<>();
     boolean inGap;
     int line;
     long micros = Script.NO_TIME;
@@ -38,9 +42,8 @@ final class Playback {
       List<LogText> files,
       List<String> roster,
       IntFunction<HostFlags> flagsOf,
-      List<Watch> watches,
-      Set<String> unknownFlags) {
-    script = new Script(files.get(0).file(), roster, unknownFlags);
+      List<Watch> watches) {
+    script = new Script(files.get(0).file(), roster);
     severalFiles = files.size() > 1;
     for (String host : roster) {
       hosts.add(new Host(flagsOf.apply(hosts.size()), new ChangeOrder(host, watches)));
@@ -91,6 +94,11 @@ final class Playback {
   }
 
   private void change(Host host, Event event, Effects effects) {
+    for (String flag : host.flags.perhapsLowered()) {
+      if (host.unsure.add(flag)) {
+        script.set(new FlagName(Caveats.mayBeFalse(flag), null), true, null);
+      }
+    }
     Set<Change> changes = host.flags.apply(effects);
     boolean hasGap = false;
     for (Stray stray : event.strays) {

@@ -89,10 +89,6 @@ final class Trigger {
     return patterns.stream().allMatch(CompiledPattern::hasMatched);
   }
 
-  boolean seemsMisspelt() {
-    return suspect().filter(CompiledPattern::seemsMisspelt).isPresent();
-  }
-
   boolean mayBeMisspelt() {
     return suspect().isPresent();
   }

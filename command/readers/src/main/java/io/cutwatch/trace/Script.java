@@ -4,7 +4,6 @@ import io.cutwatch.watch.FlagName;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Builds a trace for a reader of another format, which gives the steps in a possible order. */
@@ -13,7 +12,6 @@ public final class Script {
 
   private final String file;
   private final List<String> roster;
-  private final Set<String> unknownFlags;
   private final Steps steps = new Steps();
   private final Map<FlagName, Integer> flags = new LinkedHashMap<>();
   private int messageCount;
@@ -21,9 +19,7 @@ public final class Script {
   private int line;
   private long micros = NO_TIME;
 
-  /** The {@code unknownFlags} are left out, so a watch on one matches nothing and has a gap. */
-  public Script(String file, List<String> roster, Set<String> unknownFlags) {
-    this.unknownFlags = unknownFlags;
+  public Script(String file, List<String> roster) {
     this.file = file;
     this.roster = List.copyOf(roster);
   }
@@ -36,16 +32,11 @@ public final class Script {
   }
 
   public void set(FlagName flag, boolean value, @Nullable String note) {
-    if (!unknownFlags.contains(flag.name())) {
-      add(value ? Op.RAISE : Op.LOWER, numberOf(flag), note);
-    }
+    add(value ? Op.RAISE : Op.LOWER, numberOf(flag), note);
   }
 
   /** A hold that ends at once. */
   public void mark(FlagName flag, @Nullable String note) {
-    if (unknownFlags.contains(flag.name())) {
-      return;
-    }
     add(Op.BEGIN_HOLD, numberOf(flag), note);
     steps.addValue(0);
     add(Op.END_HOLD, numberOf(flag), null);
@@ -85,17 +76,10 @@ public final class Script {
     add(Op.END, 0, null);
   }
 
-  /** {@code markers} are flags to declare that no step sets. */
+  /** {@code markers} are flags that every process declares, and that no step sets. */
   public Trace build(List<String> markers) {
     return new Trace(
-        file,
-        roster,
-        List.copyOf(flags.keySet()),
-        messageCount,
-        steps,
-        new Kinds(),
-        markers,
-        unknownFlags);
+        file, roster, List.copyOf(flags.keySet()), messageCount, steps, new Kinds(), markers);
   }
 
   private void add(Op op, int subject, @Nullable String note) {

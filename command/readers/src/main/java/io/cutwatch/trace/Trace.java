@@ -10,7 +10,6 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Set;
 import java.util.function.IntConsumer;
 
 /** A trace that has been read to its end and could have happened. {@link TracePlayer} plays it. */
@@ -22,7 +21,6 @@ public final class Trace {
   private final Steps steps;
   private final Kinds kinds;
   private final List<String> markers;
-  private final Set<String> unknownFlags;
 
   Trace(
       String file,
@@ -31,9 +29,7 @@ public final class Trace {
       int messageCount,
       Steps steps,
       Kinds kinds,
-      List<String> markers,
-      Set<String> unknownFlags) {
-    this.unknownFlags = unknownFlags;
+      List<String> markers) {
     this.markers = markers;
     this.kinds = kinds;
     this.file = file;
@@ -89,10 +85,6 @@ public final class Trace {
   /** Refuses to limit watches to a later time if a process that they depend on has no times. */
   public void checkTimesForSince(List<Watch> watches) {
     watches.forEach(watch -> new NeededTimes(this, watch).checkForSince());
-  }
-
-  boolean declares(String flag) {
-    return !unknownFlags.contains(flag);
   }
 
   List<String> markers() {

@@ -7,7 +7,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -73,14 +72,7 @@ final class TraceBuilder {
 
   Trace build() {
     return new Trace(
-        file,
-        processes.values(),
-        flags.values(),
-        messages.size(),
-        steps,
-        kinds,
-        List.of(),
-        Set.of());
+        file, processes.values(), flags.values(), messages.size(), steps, kinds, List.of());
   }
 
   private static Op op(Line line) {

@@ -79,12 +79,9 @@ public final class TracePlayer {
     if (players.isEmpty()) {
       return;
     }
-    trace.markers().forEach(players.get(0)::flag);
+    players.forEach(player -> trace.markers().forEach(player::flag));
     for (Watch watch : watches) {
       for (Term term : watch.condition().terms()) {
-        if (!trace.declares(term.flag())) {
-          continue;
-        }
         if (term.comparison() != null) {
           term.sides().forEach(side -> players.get(0).gauge(side.flag()));
         } else if (term.key() == null) {

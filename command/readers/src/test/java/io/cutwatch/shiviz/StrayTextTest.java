@@ -91,7 +91,7 @@ class StrayTextTest {
   @Test
   void otherFlagsAndKeysStayKnown() {
     String text = "a {'a':1}|took 1, took 2|a {'a':2}|sent|left 1|b {'a':2,'b':1}|took 1, took 2|";
-    String flags = "f: {raise: 'took (?<key>\\d)', lower: 'left (?<key>\\d)'}";
+    String flags = "f: {raise: 'took (?<key>\\d)', lower: 'left (?<key>\\d)|$.'}";
     assertThat(check(text, List.of(), flags, "f[$k]@a AND f[$k]@b").detections)
         .extracting(Detection::bindings)
         .containsExactly(Map.of("k", "2"));

@@ -69,6 +69,12 @@ public record Gap(
   public static final String OF_AN_OLD_KEY =
       "its probe is from before history format 4, and has a key that later ones may spell differently";
 
+  public static final String OF_AN_UNSURE_FLAG =
+      "a match depends on a flag whose value was not known";
+
+  public static final String OF_RIVAL_SCOPES =
+      "a match depends on keys that several servers have in common";
+
   private static final String CLOCKS = "a match depends on the hosts' clocks";
 
   public static Gap late(String process, String reason) {

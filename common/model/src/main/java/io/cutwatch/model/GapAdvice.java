@@ -77,6 +77,15 @@ final class GapAdvice {
               "Correct the pattern that standard error names. If the log rightly has no such event,"
                   + " end the pattern with `|$.`."),
           rule(
+              Gap.OF_AN_UNSURE_FLAG,
+              "For a log, correct the pattern that standard error names. If the log rightly has no"
+                  + " such event, end the pattern with `|$.`. With Kafka, catch what your rebalance"
+                  + " listener throws."),
+          rule(
+              Gap.OF_RIVAL_SCOPES,
+              "Give each Kafka cluster, and each ZooKeeper ensemble or chroot, a flag of its own."
+                  + " With Curator, `withKeyPrefix` does too."),
+          rule(
               "a rule of the agent for .* has failed",
               "Correct the rule that the program's standard error names, and run it again."),
           rule(

@@ -4,16 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.model.Gap;
 import io.cutwatch.probe.scripted.ScriptedProbe;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A watch spells a flag with other keys than the program gives it. */
 class ShapesTest {
-  private static final String BEFORE_ANY_KEY = "leader[$s]@a AND NOT handoff[$s,out]@a";
-
   @ParameterizedTest
   @CsvSource(
       delimiter = ';',
@@ -83,26 +82,47 @@ class ShapesTest {
     assertThat(run.detections).hasSize(5);
   }
 
-  /** Nothing can tell this run from the next until that key, which may never come. */
-  @Test
-  void aTermWithNotHoldsWhileItsFlagHasHadNoKey() {
-    var run = new ScriptedRun(BEFORE_ANY_KEY);
-    beginWithNoKey(run);
+  @ParameterizedTest
+  @MethodSource("beforeAnyKey")
+  void aMatchUnderNotWaitsForTheFinishIfItsFlagHasNoKey(String condition) {
+    var run = new ScriptedRun(condition);
+    ScriptedProbe a = beginWithNoKey(run);
+    assertThat(run.detections).isEmpty();
+
+    assertThat(run.conclude(a).gaps()).isEmpty();
+    assertThat(run.detections).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @MethodSource("beforeAnyKey")
+  void aMatchUnderNotIsReportedOnceAnyProcessSetsAKeyWithItsParts(String condition) {
+    var run = new ScriptedRun(condition);
+    ScriptedProbe a = beginWithNoKey(run);
+    ScriptedProbe b = run.openLive("b");
+    b.probe().keyedFlag("handoff").set("shard-2,in", true);
+    run.sight(2_000_000, a, b);
 
     assertThat(run.detections).hasSize(1);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "the match is due before any record shows the number of parts",
-      withExceptions = AssertionError.class)
-  void itDoesNotIfTheFirstKeyWillHaveOtherParts() {
-    var run = new ScriptedRun(BEFORE_ANY_KEY);
+  @ParameterizedTest
+  @MethodSource("beforeAnyKey")
+  void aMatchUnderNotIsAGapIfTheFirstKeyHasOtherParts(String condition) {
+    var run = new ScriptedRun(condition);
     ScriptedProbe a = beginWithNoKey(run);
     a.probe().keyedFlag("handoff").set("shard-1", true);
-    run.conclude(a);
 
+    assertThat(run.conclude(a).gaps())
+        .map(Gap::reason)
+        .containsExactly("none of the keys of handoff has 2 parts");
     assertThat(run.detections).isEmpty();
+  }
+
+  static Stream<String> beforeAnyKey() {
+    return Stream.of(
+        "leader[$s]@a AND NOT handoff[$s,out]@a",
+        "leader[$s]@$p AND NOT handoff[$s,out]@$p",
+        "AT LEAST 1 leader[$s]@* AND NOT handoff[$s,out]@a");
   }
 
   private static ScriptedProbe beginWithNoKey(ScriptedRun run) {

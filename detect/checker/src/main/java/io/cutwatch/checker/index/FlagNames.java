@@ -4,6 +4,7 @@ import io.cutwatch.checker.derived.DerivedFlag;
 import io.cutwatch.checker.derived.FlagsOnly;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
+import io.cutwatch.history.Caveats;
 import io.cutwatch.history.HistoryFormat;
 import io.cutwatch.watch.Condition;
 import io.cutwatch.watch.Term;
@@ -38,6 +39,9 @@ public final class FlagNames {
 
   /** The flags, plain or keyed, that some process has declared in that very shape. */
   private final BitSet declared = new BitSet();
+
+  /** The markers of {@link Caveats.Scope}s, by the flag and then the keys that they are about. */
+  private final Map<String, Map<String, List<Integer>>> scopes = new HashMap<>();
 
   private volatile int declarations;
   private long heapBytes;
@@ -114,9 +118,28 @@ public final class FlagNames {
       names.add(added);
       heapBytes += BYTES_PER_NAME + BYTES_PER_CHARACTER * added.length();
       gauges.set(names.size(), HistoryFormat.isGaugeFlag(added));
+      noteScope(added, 2 * names.size());
     }
     fresh = fresh.isEmpty() ? fresh : new LinkedHashMap<>();
     return plain;
+  }
+
+  private void noteScope(String name, int flag) {
+    Caveats.Scope scope = Caveats.Scope.ofMarker(name);
+    if (scope != null) {
+      scopes
+          .computeIfAbsent(scope.flag(), first -> new HashMap<>())
+          .computeIfAbsent(scope.keys(), first -> new ArrayList<>())
+          .add(flag);
+    }
+  }
+
+  /** For each group of the flag's keys that has several scopes, their markers. */
+  public synchronized List<List<Integer>> rivalScopesOf(String flag) {
+    return scopes.getOrDefault(Caveats.shortened(flag), Map.of()).values().stream()
+        .filter(markers -> markers.size() > 1)
+        .map(List::copyOf)
+        .toList();
   }
 
   synchronized long heapBytes() {

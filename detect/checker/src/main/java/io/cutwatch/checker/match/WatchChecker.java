@@ -265,15 +265,17 @@ public final class WatchChecker {
     if (context.hasEnded() && !busy && scouting.scout().isEmpty()) {
       freeIfDormant();
     }
-    level = !busy && !counting;
+    level = !busy && !counting && !context.hasHeldAMatchBack();
     return !level;
   }
 
   private boolean lacksAKey(long allowedEffort) {
     effort.allow(allowedEffort);
     counting = keyCounts.step();
+    context.holdMatchesBack(tallies.stream().anyMatch(Tally::hasUnseenShape));
+    boolean hasMatch = context.hasHeldAMatchBack();
     awaitedKey =
-        tallies.stream().flatMap(tally -> tally.awaitedKey().stream()).findFirst().orElse("");
+        tallies.stream().flatMap(each -> each.awaitedKey(hasMatch).stream()).findFirst().orElse("");
     return counting || !awaitedKey.isEmpty();
   }
 
@@ -336,7 +338,6 @@ public final class WatchChecker {
       standIns.put(each.getKey(), dormant);
     }
     if (context.clearScratch()) {
-
       matchers.values().forEach(Matcher::close);
       matchers.putAll(standIns);
     }

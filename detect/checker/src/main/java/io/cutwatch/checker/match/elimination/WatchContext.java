@@ -6,6 +6,7 @@ import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.match.pattern.Assignment;
 import io.cutwatch.checker.match.pattern.Instance;
+import io.cutwatch.checker.match.results.CaveatCheck;
 import io.cutwatch.checker.match.results.Flaw;
 import io.cutwatch.checker.match.results.Gaps;
 import io.cutwatch.checker.match.results.Notes;
@@ -48,6 +49,7 @@ public final class WatchContext {
   private final WallGaps wallGaps;
   private final Outages outages;
   private final DoubtGaps doubtGaps;
+  private final CaveatCheck caveats;
   private final KeyGaps keyGaps = new KeyGaps(this);
   private final RivalGaps rivalGaps = new RivalGaps();
   private HashIndex detected;
@@ -60,6 +62,8 @@ public final class WatchContext {
 
   private boolean room;
   private boolean skipped;
+  private boolean holdsMatchesBack;
+  private boolean hasHeldOneBack;
   private final Set<Flaw> flaws = EnumSet.noneOf(Flaw.class);
   private List<Gap> lost = List.of();
   private long lostVersion = -1;
@@ -76,6 +80,7 @@ public final class WatchContext {
     wallGaps = new WallGaps(run);
     outages = new Outages(shard, limits);
     doubtGaps = new DoubtGaps(this);
+    caveats = new CaveatCheck(run, origin().condition(), limits.any());
     skipped = origin().hadSkipped();
   }
 
@@ -139,6 +144,7 @@ public final class WatchContext {
     gaps.addAll(outages.trimmedBlackouts());
     gaps.addAll(keyGaps.gaps());
     flaws.forEach(flaw -> gaps.add(flaw.gap()));
+    caveats.gaps().stream().filter(gap -> !gaps.contains(gap)).forEachOrdered(gaps::add);
     return gaps;
   }
 
@@ -244,6 +250,16 @@ public final class WatchContext {
 
   public boolean hasRoom() {
     return room;
+  }
+
+  /** While so, each match is left to be worked out again, as by its scout. */
+  public void holdMatchesBack(boolean holds) {
+    holdsMatchesBack = holds;
+    hasHeldOneBack &= holds;
+  }
+
+  public boolean hasHeldAMatchBack() {
+    return hasHeldOneBack;
   }
 
   /** An interval was passed over because lost history hides whether it matches. */
@@ -369,11 +385,17 @@ public final class WatchContext {
   }
 
   /**
-   * Returns false if the detection fails its {@link ProofCheck}. The watch then has a gap, and the
-   * caller must keep the instance, to work it out again when there is more history.
+   * Returns false if the detection is held back, or fails its {@link ProofCheck}, which is a gap.
+   * The caller must then keep the instance, to work it out again when there is more history.
    */
   public boolean report(Instance instance, Detection found) {
     shard.effort().spend(DETECTION_EFFORT);
+    WatchContext watch = Objects.requireNonNullElse(original, this);
+    if (watch.holdsMatchesBack) {
+      watch.hasHeldOneBack = true;
+      putFindingsOff();
+      return false;
+    }
     Detection stored = Notes.cutUntil(findings::fits, found);
     Flaw flaw = ProofCheck.flawOf(found, assignment.arming(), origin().condition(), run.clocks());
     if (flaw != null) {
@@ -382,7 +404,10 @@ public final class WatchContext {
     }
     boolean isNews = original == null ? !has(scouted, instance) : !isDetected(instance);
     markDetected(instance);
-    if (stored == null) {
+    Flaw caveat = caveats.flawOf(found);
+    if (caveat != null) {
+      note(caveat);
+    } else if (stored == null) {
       note(Flaw.OVERSIZED);
     } else if (isNews) {
       findings.detected(assignment.key(), stored);

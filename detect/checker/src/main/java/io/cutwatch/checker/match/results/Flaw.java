@@ -8,6 +8,8 @@ public enum Flaw {
   MERGED_NAMESAKES("too many separate processes share names to report each combination"),
   UNNAMED_KEY("a key was held twice, but an earlier release trimmed its text"),
   UNORDERED_KEY(Gap.ofKey(Gap.WHOLE_RUN, "a key that was trimmed", null).reason()),
+  UNSURE_FLAG(Gap.OF_AN_UNSURE_FLAG),
+  RIVAL_SCOPES(Gap.OF_RIVAL_SCOPES),
   NOT_CONCURRENT(Gap.OF_A_BUG + "the clocks of a match did not prove it"),
   NOT_IN_TIME(Gap.OF_A_BUG + "the times of a match did not meet its watch"),
   NOT_WHILE_ARMED(Gap.OF_A_BUG + "a match started after its arming had ended"),

@@ -108,8 +108,13 @@ public final class KeyCounts {
             .toList();
     fresh.forEach(this::startCount);
     var flags = new BitSet();
-    for (Interest interest : Interests.of(condition, fresh, run.flagNames())) {
-      int flag = interest.flag();
+    for (Interest own : Interests.of(condition, fresh, run.flagNames())) {
+      int flag = own.flag();
+      // Any process's key can show that a term under NOT has the right number of parts.
+      boolean awaitsAKey =
+          fresh.stream()
+              .anyMatch(t -> flagOf(t) == flag && t.negated() && t.key() instanceof KeyParts);
+      Interest interest = awaitsAKey ? new Interest(flag, null, null) : own;
       flags.set(flag);
       followed.put(flag, interest);
       unfollowers.add(
@@ -201,6 +206,12 @@ public final class KeyCounts {
       }
     }
     return PartsSeen.NO_KEY;
+  }
+
+  /** Whether any process has set a key with as many parts as the term has. */
+  boolean hasSeenItsParts(Term term) {
+    Onset onset = onsetOf(term);
+    return divided.stream().anyMatch(each -> each.onset.equals(onset) && !each.withOwn.isEmpty());
   }
 
   public boolean hasPassed(Base base) {

@@ -26,6 +26,7 @@ public final class Tally {
   private @Nullable String suggested;
   private long suggestedAmong = -1;
   private PartsSeen trimmed = PartsSeen.NO_KEY;
+  private boolean trimmedAnywhere;
   private long trimmedBase;
 
   /** The changes in trimmed history that the index cannot count. */
@@ -89,9 +90,28 @@ public final class Tally {
             "none of the keys of " + flag + " has " + key.parts().size() + " parts"));
   }
 
-  /** Such a term under NOT would hold throughout, so its watch waits for this. */
-  public Optional<String> awaitedKey() {
-    return term.negated() && term.key() instanceof KeyParts key && hasOnlyOtherParts()
+  /**
+   * Whether this is a term under NOT whose number of parts may yet prove wrong. Once the run is
+   * whole, it holds of processes that set no key, whatever that number.
+   */
+  public boolean hasUnseenShape() {
+    return term.negated()
+        && term.key() instanceof KeyParts
+        && uncounted == 0
+        && !keys.hasSeenItsParts(term)
+        && !hasTrimmedItsParts()
+        && !run.hasReadEveryList()
+        && processes().stream().anyMatch(process -> !process.isScripted());
+  }
+
+  /**
+   * A term of the wrong shape would hold throughout under NOT, so its watch waits for this. Until
+   * it has a match, a watch need not wait for the flag's first key.
+   */
+  public Optional<String> awaitedKey(boolean hasMatch) {
+    return term.negated()
+            && term.key() instanceof KeyParts key
+            && (hasOnlyOtherParts() || (hasMatch && hasUnseenShape()))
         ? Optional.of(
             "a key of "
                 + HistoryFormat.shownName(term.flag())
@@ -101,9 +121,15 @@ public final class Tally {
         : Optional.empty();
   }
 
+  private boolean hasTrimmedItsParts() {
+    trimmedParts();
+    return trimmedAnywhere;
+  }
+
   private PartsSeen trimmedParts() {
     if (trimmedBase != run.base().number()) {
       trimmedBase = run.base().number();
+      trimmedAnywhere = run.base().partsSeen(term, any -> true) == PartsSeen.ITS_NUMBER;
       trimmed =
           run.base()
               .partsSeen(
