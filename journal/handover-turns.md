@@ -62,7 +62,7 @@ A Kafka client's first call took up to 180 ms here, and takes more with TLS, so 
 | A cooperative member keeps a partition from generation 2 into 3, and closes before its `poll` has learned of 3. Its stamp names 3, and the next owner has 4 | It was expelled, and another member owned the partition in 3 and lost its stamp | a doubt |
 | A wrapped consumer is paused | It has closed with no callback | the flag stays true |
 | A new Kafka group has its first owner | The group was deleted, after its only owner had lost its stamp | no doubt. Otherwise every group's first assignment would turn a run's predictions into gaps |
-| Two holders of `/lock` overlap, as one was paused | They are under two chroots | detected, as the watch was written. The chroot in the key would make each watch that names a key match nothing. `withKeyPrefix` is the user's way to say which |
+| Two holders of `/lock` overlap, as one was paused | They are under two chroots | detected at first, and [now a gap](bugs/curator-chroots-share-one-key.md). The chroot in the key would make each watch that names a key match nothing. `withKeyPrefix` is the user's way to say which |
 | A client is closed, and its holder goes on working | It stops, and never calls `release` | the flag stays true |
 | A process acts on a timer | It acts on a node that another wrote with no stamp | not ordered |
 

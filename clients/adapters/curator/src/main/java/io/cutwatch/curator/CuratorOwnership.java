@@ -33,7 +33,7 @@ public final class CuratorOwnership {
 
   private final Probe probe;
   private final CuratorFramework client;
-  private final String stampRoot;
+  private final StampRoot stampRoot;
   private final String keyPrefix;
 
   /** Keeps the stamps under {@code /cutwatch}, in the client's namespace. */
@@ -46,20 +46,19 @@ public final class CuratorOwnership {
    *     every recipe's path
    */
   public CuratorOwnership(Probe probe, CuratorFramework client, String stampRoot) {
-    this(probe, client, stampRoot, "");
+    this(probe, new StampRoot(client, stampRoot), "");
   }
 
-  private CuratorOwnership(
-      Probe probe, CuratorFramework client, String stampRoot, String keyPrefix) {
+  private CuratorOwnership(Probe probe, StampRoot stampRoot, String keyPrefix) {
     this.probe = probe;
-    this.client = client;
-    this.stampRoot = PathUtils.validatePath(stampRoot);
+    this.client = stampRoot.client;
+    this.stampRoot = stampRoot;
     this.keyPrefix = keyPrefix;
   }
 
   /** A copy whose keys start with this text, to tell one path of two ensembles or chroots apart. */
   public CuratorOwnership withKeyPrefix(String prefix) {
-    return new CuratorOwnership(probe, client, stampRoot, prefix);
+    return new CuratorOwnership(probe, stampRoot, prefix);
   }
 
   /** A new latch, whose flag is true while {@link LeaderLatch#hasLeadership} is. */
@@ -119,7 +118,8 @@ public final class CuratorOwnership {
     String namespace = Objects.requireNonNullElse(client.getNamespace(), "");
     String key = (namespace.isEmpty() ? "" : "/" + namespace) + PathUtils.validatePath(path);
     OwnedFlag owned = new OwnedFlag(probe.keyedFlag(flag), keyPrefix + key);
-    StampNode stamps = new StampNode(client, stampRoot, path);
-    return new Resource(probe, client, owned, stamps, queue, isExclusive);
+    StampNode stamps = new StampNode(client, stampRoot.path, path);
+    Resource.Scope scope = () -> stampRoot.declareScope(probe, flag, keyPrefix);
+    return new Resource(probe, client, owned, scope, stamps, queue, isExclusive);
   }
 }

@@ -23,12 +23,18 @@ record Resource(
     Probe probe,
     CuratorFramework client,
     OwnedFlag flag,
+    Scope scope,
     StampNode stamps,
     String queue,
     boolean isExclusive) {
   /** The client's retries may be endless, so they do not run on the application's threads. */
   static final ExecutorService THREADS =
       Executors.newCachedThreadPool(ThreadUtils.newGenericThreadFactory("cutwatch-curator"));
+
+  /** As {@link StampRoot#declareScope}, for this flag. */
+  interface Scope {
+    void declare() throws Exception;
+  }
 
   /** Call this once ZooKeeper has granted the resource, before the application is told. */
   Hold acquired() {
@@ -64,7 +70,9 @@ record Resource(
       session = resource.client.getZookeeperClient().getZooKeeper();
       Stat queue = resource.client.checkExists().forPath(resource.queue);
       Turn turn = queue == null ? null : Turn.of(queue);
-      return new Reading(resource.stamps.read(turn), turn);
+      Found found = resource.stamps.read(turn);
+      resource.scope.declare();
+      return new Reading(found, turn);
     }
 
     void raiseFlag() {

@@ -46,7 +46,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Leaderships that end while the server is away, or as the client closes. */
 @Timeout(120)
@@ -436,8 +435,8 @@ class HandoverTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"true, NEVER_HELD", "false, DETECTED"})
-  void locksUnderTwoChrootsShareAKeyUnlessTheyHavePrefixes(boolean prefixed, Verdict verdict)
+  @CsvSource({"true, NEVER_HELD", "false, INCOMPLETE"})
+  void locksUnderTwoChrootsAreAGapUnlessTheyHavePrefixes(boolean prefixed, Verdict verdict)
       throws Exception {
     try (TestRun run = TestRun.start(List.of(Overlaps.of("lock")))) {
       for (String cell : List.of("east", "west")) {
@@ -451,12 +450,6 @@ class HandoverTest {
       }
       assertThat(Overlaps.verdict(run, "lock")).isEqualTo(verdict);
     }
-  }
-
-  @Test
-  @ExpectedToFail("A key has no chroot, since watches name keys without it")
-  void locksUnderTwoChrootsDoNotOverlap() throws Exception {
-    locksUnderTwoChrootsShareAKeyUnlessTheyHavePrefixes(false, Verdict.NEVER_HELD);
   }
 
   private static void lockOnce(TestRun run, String name, CuratorFramework client, String path)

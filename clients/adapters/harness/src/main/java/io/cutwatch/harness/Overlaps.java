@@ -32,6 +32,14 @@ public final class Overlaps {
     return report(run, watch).verdict();
   }
 
+  /** Finishes the run, and returns the reason for the one gap of a watch that detected nothing. */
+  public static String onlyGap(TestRun run, String watch) {
+    WatchReport report = report(run, watch);
+    assertThat(report.verdict()).isEqualTo(Verdict.INCOMPLETE);
+    assertThat(report.gaps()).hasSize(1);
+    return report.gaps().get(0).reason();
+  }
+
   private static WatchReport report(TestRun run, String watch) {
     return run.finish().watches().stream()
         .filter(w -> w.name().equals(watch))

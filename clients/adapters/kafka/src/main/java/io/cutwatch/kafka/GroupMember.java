@@ -1,5 +1,6 @@
 package io.cutwatch.kafka;
 
+import io.cutwatch.history.Caveats;
 import io.cutwatch.probe.Hold;
 import io.cutwatch.probe.KeyedFlag;
 import io.cutwatch.probe.Probe;
@@ -17,6 +18,7 @@ import java.util.function.Supplier;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.errors.WakeupException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The partitions that one consumer owns. Its turns are the group's generations, in each of which a
@@ -29,6 +31,7 @@ final class GroupMember {
   private static final int FIRST_GENERATION = 1;
 
   private final Probe probe;
+  private final String flagName;
   private final KeyedFlag flag;
   private final String group;
   private final StampGroup stamps;
@@ -40,9 +43,13 @@ final class GroupMember {
   /** Those whose flags fell in a failed callback, and that Kafka may or may not still count. */
   private final Map<TopicPartition, List<String>> unsettled = new ConcurrentHashMap<>();
 
-  GroupMember(Probe probe, KeyedFlag flag, String group, StampGroup stamps) {
+  /** Open while any are unsettled. It stays open for good if Kafka did keep one. */
+  private volatile @Nullable Hold unsure;
+
+  GroupMember(Probe probe, String flagName, String group, StampGroup stamps) {
     this.probe = probe;
-    this.flag = flag;
+    this.flagName = flagName;
+    this.flag = probe.keyedFlag(flagName);
     this.group = group;
     this.stamps = stamps;
   }
@@ -63,9 +70,15 @@ final class GroupMember {
                   stored.getOrDefault(partition, List.of()), turn, generation == FIRST_GENERATION));
     }
     Handovers.accept(probe, found.values());
+    partitions.stream().map(TopicPartition::topic).distinct().forEach(this::declareScope);
     for (TopicPartition partition : partitions) {
       raise(partition, found.getOrDefault(partition, Found.NOTHING).entries(), "assigned");
     }
+  }
+
+  /** Another cluster may have a group and a topic of the same names. */
+  private void declareScope(String topic) {
+    stamps.withClusterId(id -> probe.flag(Caveats.scope(flagName, group + "/" + topic, id)));
   }
 
   void release(Collection<TopicPartition> partitions, int generation, String note) {
@@ -95,7 +108,7 @@ final class GroupMember {
     } finally {
       if (hasEnded) {
         release(given, generation, note);
-      } else if (ownsOnly(given)) {
+      } else if (!owned.isEmpty() && ownsOnly(given)) {
         mayHaveReleased(given);
       }
     }
@@ -111,6 +124,7 @@ final class GroupMember {
 
   /** Leaves no stamp, so that a match with the next owner is a gap until this is settled. */
   private void mayHaveReleased(Collection<TopicPartition> partitions) {
+    unsure = probe.flag(Caveats.mayBeTrue(flagName)).hold();
     unsettled.putAll(lower(partitions, "the listener failed"));
   }
 
@@ -118,7 +132,9 @@ final class GroupMember {
   void assign(
       Collection<TopicPartition> added, Supplier<Set<TopicPartition>> assignment, int generation) {
     Set<TopicPartition> gained = new LinkedHashSet<>(added);
-    gained.addAll(unsettledIn(assignment).keySet());
+    if (gained.addAll(unsettledIn(assignment).keySet())) {
+      unsure = null;
+    }
     stampUnsettled();
     acquire(gained, generation);
   }
@@ -128,8 +144,11 @@ final class GroupMember {
    * some that the consumer gave up long ago.
    */
   void settle(Supplier<Set<TopicPartition>> assignment) {
-    unsettledIn(assignment)
-        .forEach((partition, accepted) -> raise(partition, accepted, "still assigned"));
+    Map<TopicPartition, List<String>> kept = unsettledIn(assignment);
+    if (!kept.isEmpty()) {
+      unsure = null;
+    }
+    kept.forEach((partition, accepted) -> raise(partition, accepted, "still assigned"));
     stampUnsettled();
   }
 
@@ -150,6 +169,10 @@ final class GroupMember {
   private void stampUnsettled() {
     leaveStamp(Map.copyOf(unsettled), NO_GENERATION);
     unsettled.clear();
+    Hold settled = unsure;
+    if (settled != null) {
+      settled.close();
+    }
   }
 
   private void raise(TopicPartition partition, List<String> accepted, String note) {

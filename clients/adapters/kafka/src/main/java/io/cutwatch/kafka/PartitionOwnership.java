@@ -1,6 +1,5 @@
 package io.cutwatch.kafka;
 
-import io.cutwatch.probe.KeyedFlag;
 import io.cutwatch.probe.Probe;
 import java.util.Collection;
 import java.util.HashMap;
@@ -39,7 +38,7 @@ public final class PartitionOwnership {
       };
 
   private final Probe probe;
-  private final KeyedFlag flag;
+  private final String flag;
   private final String group;
   private final Map<String, Object> settings;
   private final Map<Consumer<?, ?>, GroupMember> members = new WeakHashMap<>();
@@ -59,7 +58,8 @@ public final class PartitionOwnership {
       throw new ConfigException("PartitionOwnership needs settings with a group.id");
     }
     this.probe = probe;
-    this.flag = probe.keyedFlag(flag);
+    this.flag = flag;
+    probe.keyedFlag(flag);
     this.group = id.trim();
     this.settings = copy;
   }

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
@@ -14,6 +15,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AdminClientConfig;
@@ -48,6 +50,8 @@ final class StampGroup {
             return thread;
           });
 
+  private final CompletableFuture<String> clusterId = new CompletableFuture<>();
+
   /** Only that thread uses this. */
   private @Nullable Admin admin;
 
@@ -67,6 +71,12 @@ final class StampGroup {
   void openFor(Object consumer) {
     CLEANER.register(consumer, this::close); // Not every consumer tells of its close.
     inOrder.submit(this::stored);
+  }
+
+  /** Runs the action at once after any read that succeeded, and else when the cluster answers. */
+  @SuppressWarnings("FutureReturnValueIgnored") // It never fails.
+  void withClusterId(Consumer<String> action) {
+    clusterId.thenAccept(action);
   }
 
   /** Returns null if the entries could not be had in time. */
@@ -98,6 +108,9 @@ final class StampGroup {
 
   private Map<TopicPartition, List<String>> stored()
       throws ExecutionException, InterruptedException {
+    if (!clusterId.isDone()) {
+      clusterId.complete(String.valueOf(admin().describeCluster().clusterId().get()));
+    }
     Map<TopicPartition, List<String>> entries = new HashMap<>();
     admin()
         .listConsumerGroupOffsets(name)

@@ -8,6 +8,7 @@ import io.cutwatch.api.Verdict;
 import io.cutwatch.harness.Overlaps;
 import io.cutwatch.junit.TestRun;
 import io.cutwatch.kafka.Member.Protocol;
+import io.cutwatch.model.Gap;
 import io.cutwatch.model.WatchSpec;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -29,7 +30,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Consumers that could be taken for two owners of one partition, and are not. */
 @Timeout(120)
@@ -78,7 +78,7 @@ class FalseOwnersTest {
         }
         assertThat(isWoken).isTrue();
         assertThat(Overlaps.verdict(run, "owns")).isNotEqualTo(Verdict.DETECTED);
-        assertThat(Overlaps.found(run, "at-once")).isEmpty();
+        assertThat(Overlaps.onlyGap(run, "at-once")).isEqualTo(Gap.OF_AN_UNSURE_FLAG);
       }
     }
   }
@@ -100,8 +100,7 @@ class FalseOwnersTest {
   }
 
   @Test
-  @ExpectedToFail
-  void ownersOfOneGroupAndTopicInTwoClustersDoNotOverlap() throws Exception {
+  void ownersOfOneGroupAndTopicInTwoClustersAreAGap() throws Exception {
     Broker other = new Broker();
     try (TestRun run = TestRun.start(List.of(Overlaps.of("owns")))) {
       other.admin().createTopics(List.of(new NewTopic(topic, 2, (short) 1))).all().get();
@@ -112,7 +111,7 @@ class FalseOwnersTest {
                   Member.settings(other.address(), topic, Protocol.EAGER, 45_000))) {
         settle(2, east, west);
       }
-      assertThat(Overlaps.found(run, "owns")).isEmpty();
+      assertThat(Overlaps.onlyGap(run, "owns")).isEqualTo(Gap.OF_RIVAL_SCOPES);
     } finally {
       other.close();
     }

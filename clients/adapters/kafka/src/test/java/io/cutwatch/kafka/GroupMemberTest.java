@@ -49,7 +49,7 @@ class GroupMemberTest {
       while (stamps.read() == null) {
         Thread.yield(); // As while a consumer joins its group.
       }
-      member = new GroupMember(probe, probe.keyedFlag("owns"), "group", stamps);
+      member = new GroupMember(probe, "owns", "group", stamps);
       owners.add(this);
     }
 

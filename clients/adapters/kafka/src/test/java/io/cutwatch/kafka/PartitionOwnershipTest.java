@@ -11,6 +11,7 @@ import io.cutwatch.harness.Overlaps;
 import io.cutwatch.harness.Patience;
 import io.cutwatch.junit.TestRun;
 import io.cutwatch.kafka.Member.Protocol;
+import io.cutwatch.model.Gap;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.probe.Probe;
 import io.cutwatch.probe.StampKind;
@@ -46,7 +47,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Rebalances among healthy members, and callbacks in the orders that only faults bring about. */
 @Timeout(120)
@@ -456,14 +456,13 @@ class PartitionOwnershipTest {
 
   @Test
   @Tag("kafka-4")
-  @ExpectedToFail("The listener is not told whether Kafka keeps the partition, so the flag falls")
   void aPartitionThatItKeptWasNeverUnowned() throws Exception {
     var unowned = new WatchSpec("unowned", "works[$key]@a AND NOT owns[$key]@a", null);
     try (TestRun run = TestRun.start(List.of(unowned))) {
       ConsumerRebalanceListener a = afterAFailedRevocation(run, consumerThatKeepsTheFirst());
       run.probe("a").keyedFlag("works").mark(key());
       a.onPartitionsAssigned(List.of());
-      assertThat(Overlaps.verdict(run, "unowned")).isNotEqualTo(Verdict.DETECTED);
+      assertThat(Overlaps.onlyGap(run, "unowned")).isEqualTo(Gap.OF_AN_UNSURE_FLAG);
     }
   }
 
@@ -532,7 +531,9 @@ class PartitionOwnershipTest {
       assertThatThrownBy(() -> a.onPartitionsRevoked(first)).isInstanceOf(InterruptException.class);
       assertThat(Thread.interrupted()).isTrue();
       listener(run.probe("b")).onPartitionsAssigned(first);
-      assertGapAt("b", run);
+      WatchReport report = run.finish().watches().get(0);
+      assertThat(report.verdict()).isEqualTo(Verdict.INCOMPLETE);
+      assertThat(report.gaps()).extracting(Gap::process).containsOnly("b", Gap.WHOLE_RUN);
     }
   }
 
