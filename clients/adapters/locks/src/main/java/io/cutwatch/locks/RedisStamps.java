@@ -15,12 +15,23 @@ public final class RedisStamps implements StampStore {
 
   private static final Duration KEPT = Duration.ofDays(7);
 
+  /**
+   * A replica, or a server that has restarted, may lack the last stamps. So each set names the
+   * server process that wrote it. Another server's name is shown to the holder, as a claim would
+   * be.
+   */
   private static final String SCRIPT =
       """
-      redis.call('SADD', KEYS[1], ARGV[2])
+      local info = redis.pcall('INFO', 'server')
+      local server = 'server:' .. (type(info) == 'string' and info:match('run_id:(%w+)') or '')
+      redis.call('SADD', KEYS[1], ARGV[2], server)
       for i = 3, #ARGV do redis.call('SREM', KEYS[1], ARGV[i]) end
       redis.call('EXPIRE', KEYS[1], ARGV[1])
-      return redis.call('SMEMBERS', KEYS[1])
+      local entries = {}
+      for _, entry in ipairs(redis.call('SMEMBERS', KEYS[1])) do
+        if entry ~= server then entries[#entries + 1] = entry end
+      end
+      return entries
       """;
 
   private final Eval client;

@@ -10,7 +10,8 @@ public interface StampStore {
    *
    * @param lock hexadecimal digits and dashes
    * @param added printable ASCII, as all entries are. It is not among those removed
-   * @return the lock's entries, with all that earlier calls left. It may lack this call's changes
+   * @return the lock's entries, with all that earlier calls left. It may lack this call's changes.
+   *     A store that may have lost some adds a text without {@code ~}, until a call removes that
    */
   List<String> exchange(String lock, String added, List<String> removed) throws Exception;
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchException;
 
+import io.cutwatch.api.Verdict;
 import io.cutwatch.harness.Holder;
 import io.cutwatch.harness.Overlaps;
 import io.cutwatch.junit.TestRun;
@@ -29,6 +30,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.postgresql.ds.PGSimpleDataSource;
+import redis.clients.jedis.Jedis;
 
 @Timeout(300)
 @Tag("slow")
@@ -81,6 +83,39 @@ class RealServersTest {
       assertThat(Overlaps.found(run, "lock-alive")).isEmpty();
       assertThat(Overlaps.found(run, "holds")).isEmpty();
     }
+  }
+
+  @Test
+  void aRedisThatRestartsFromAnOlderSnapshotIsAGap() throws Exception {
+    server = Database.JEDIS.start(directory);
+    try (TestRun run = start()) {
+      takeTurn(run, "b");
+      try (Jedis jedis = new Jedis("127.0.0.1", server.port())) {
+        jedis.save();
+      }
+      takeTurn(run, "a");
+      server.stop();
+      server = Database.JEDIS.start(directory);
+      takeTurn(run, "c");
+      takeTurn(run, "a");
+      assertThat(Overlaps.verdict(run, "lock-alive")).isEqualTo(Verdict.INCOMPLETE);
+    }
+  }
+
+  @Test
+  void aRedisUserThatMayNotAskForInfoStillHandsOver() throws Exception {
+    server = Database.JEDIS.start(directory);
+    try (TestRun run = start();
+        Jedis jedis = new Jedis("127.0.0.1", server.port())) {
+      jedis.aclSetUser("default", "-info");
+      takeTurn(run, "a");
+      takeTurn(run, "b");
+      assertThat(Overlaps.found(run, "lock-alive")).isEmpty();
+    }
+  }
+
+  private void takeTurn(TestRun run, String process) throws Exception {
+    server.session().locking().run(locks(run, process), "account-0", LONG_LEASE_SECONDS, () -> {});
   }
 
   @ParameterizedTest

@@ -40,7 +40,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The rule of a handover, over a store that fails as each test says. The test is the lock. */
 @Timeout(120)
@@ -439,18 +438,16 @@ class StampedLocksTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The store has acknowledged every call, so neither holder has anything to record",
-      withExceptions = AssertionError.class)
-  void aStoreThatFailsOverToOlderDataIsNoFalseAlarm() {
+  void aStoreThatSaysItMayHaveOlderDataIsAGap() {
     try (TestRun run = start()) {
       StampedLocks b = locks(run.probe("b"));
       takeTurn(b);
-      List<String> replicated = entries();
+      List<String> replicated = new ArrayList<>(entries());
+      replicated.add("failed-over");
       takeTurn(locks(Boardless.of(run.probe("a"))));
       goBackTo(replicated);
       takeTurn(b);
-      assertThat(Overlaps.verdict(run, "lock")).isNotEqualTo(Verdict.DETECTED);
+      assertThat(Overlaps.verdict(run, "lock")).isEqualTo(Verdict.INCOMPLETE);
     }
   }
 
