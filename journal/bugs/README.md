@@ -69,6 +69,7 @@ their file names.
 - [A Kafka record with no room for a mark was a false alarm](kafka-record-with-no-room-for-a-mark.md)
 - [The owner of a topic that was created again overlaps with the earlier ones](kafka-recreated-topic-false-alarm.md)
 - [Refusing an expelled member's stamp lost those of the owners before it](kafka-refused-stamp-takes-earlier-owners.md)
+- [A Kafka listener that threw made `NOT owns` a false alarm](kafka-listener-leaves-flag-unsure.md)
 - [A revocation that Kafka repeated after an exception had no stamp](kafka-repeated-revoke-false-alarm.md)
 - [One silent bootstrap broker lost stamps](kafka-silent-bootstrap-broker.md)
 - [Records that were skipped by their topic filled the consumer's heap](kafka-skipped-records-fill-heap.md)
@@ -416,6 +417,7 @@ their file names.
 - [Two holders that one thread acquired ended never-held](locks-one-thread-two-holders.md)
 - [An idle holder never paid the stamp that it owed](locks-owed-stamp-never-paid.md)
 - [A serializable database made a correct service incomplete](locks-postgres-serializable.md)
+- [A stamp store that failed over to older data gave a false alarm](locks-redis-fails-over.md)
 - [A stalled Redis held up a program with a pool](locks-redis-stall-blocks-program.md)
 - [A re-entry was reported as two holders](locks-reentry-false-alarm.md)
 - [One stall of Redis breaks a Jedis that the program shares with the wrapper](locks-stall-still-breaks-jedis.md)
@@ -636,6 +638,7 @@ their file names.
 - [The last events of a host that left uncompared lay after its breach](uncompared-host-ahead-false-alarm.md)
 - [An uncompared host hides an overlap between two that were compared](uncompared-host-hides-overlap.md)
 - [The report of a live run with no watch exited with 0](unfinished-run-with-no-watch-exits-0.md)
+- [A wrong clock that no comparison notices](unnoticed-clocks.md)
 - [A replaced store vouches while the only other copy has an unreadable block](unreadable-block-vouches.md)
 - [A shipper vouched on SIGTERM for a directory that it could not read](unreadable-spool-vouched-on-sigterm.md)
 - [One unreadable block in the store's log kept a node from starting](unreadable-store-log-stops-the-node.md)

@@ -12,7 +12,12 @@ Found by the tester of the operator's tools, a model. These are twins of [the fo
 
 **No fix.** A disk that is set back in place, whose `--peers` names only nodes that it saw leave, is as that of a cluster that shrank for good. That cluster must start by itself.
 
-**Open.** Once such disks have gone on, their new era beats the real ledger's term. The intact voters take it for a restore, and move their files aside. They cannot tell an era that a user forced from one that a node chose. `status` [now says so](clean-status-after-intact-voters-gave-way.md), and that page has the fix that was weighed. `intactVotersDoNotGiveWayToADiskThatWentOnUnforced` is expected to fail.
+**A limit.** Once such disks have gone on, their new era beats the real ledger's term, and the intact voters move their files aside. `status` [says so](clean-status-after-intact-voters-gave-way.md). Two executions leave the same disks and messages:
+
+1. The founder's disk goes back by accident to when it was the whole cluster, and its machine reboots while the others are down.
+2. A user restores that backup on purpose, which needs no force, and later two machines of the abandoned cluster come up.
+
+The founder cannot tell either from a cluster of one node that rebooted, so it goes on, and may show new detections. When the two ledgers meet, one must lose commits, and the right one differs between the executions. A gap will not do, since it can withhold a verdict but cannot keep a detection that was shown. The files stay, and the manual has the steps to choose the other ledger.
 
 **Cost.** After a reboot, a cluster with two voters' disks starts 3 s later, and needs a force if two other members or peers stay silent. So does a moved cluster of one node whose `--peers` is out of date.
 

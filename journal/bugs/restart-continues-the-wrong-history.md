@@ -19,6 +19,11 @@ counts the same.
 change to the probes. If no shipper runs from before the step back until the clock has caught up, that is a clock set and set back unseen, which
 [the manual](../../docs/clocks.md#limits) lists. Even then, only a namesake that closed its probe is passed over.
 
+**That is a limit.** Take a copy that recorded while the clock showed 100, and was killed after it had been set back, at 20. An older
+namesake closes at 50. In another execution the clock is right, and the copy really lives until 100. With no shipper, the spools are the same.
+A doubt in both would follow every rolling restart, where the older process also closes within the newer one's life. Only a monotonic time in
+each record, or a scan of all namesakes at each close, could tell them apart, in every probe. Neither was built.
+
 **Cost.** After such a step, each restart of a name that has several older histories begins with a doubt.
 
 **Tests.** `RestartTest.itHearsAReplacementThoughTheClockWasSetBackBeforeThat` and `itEndsANamesakeThoughTheClockWasSetForwardAndBack`.

@@ -210,19 +210,6 @@ class RestartTest {
   @ParameterizedTest
   @EnumSource
   void itEndsANamesakeThatDiedBeforeTheClockHadCaughtUp(Application language) throws Exception {
-    restartOnceTheClockHasCaughtUp(language, /* wasShipperThere= */ true);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "The headers are those of a copy that really outlived its namesake",
-      withExceptions = AssertionError.class)
-  void itEndsSuchANamesakeThoughNoShipperSawTheClockBehind() throws Exception {
-    restartOnceTheClockHasCaughtUp(Application.JAVA, /* wasShipperThere= */ false);
-  }
-
-  private void restartOnceTheClockHasCaughtUp(Application language, boolean wasShipperThere)
-      throws Exception {
     Process process = startPredecessor("");
     try (Shipment real = new Shipment(root, "a")) {
       Shipment.probe(root, "a", StampKind.DEFAULT).open().close();
@@ -232,9 +219,7 @@ class RestartTest {
       real.reader.seal();
       try (SpoolReader copy = copies.get(0).open()) {
         copy.sighted(WallClock.SYSTEM.getAsLong() + 1_000);
-        if (wasShipperThere) {
-          real.reader.mayHaveLivedUntil(copy.lastAliveMicros() + 2_000_000);
-        }
+        real.reader.mayHaveLivedUntil(copy.lastAliveMicros() + 2_000_000);
       }
 
       children.add(language.start(root));

@@ -15,7 +15,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A disk of a cluster of one or two voters comes back, and the cluster may have grown since. */
 @Tag("slow")
@@ -183,19 +182,6 @@ class OnlyVoterTest extends ClusterFixture {
     assertThat(cluster.outlook(0).otherVoters()).hasSize(4);
     IntStream.range(2, 5).forEach(node -> cluster.start(node, false, all));
     IntStream.range(0, 5).forEach(cluster::assertComplete);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "they cannot tell an era that a node chose from one that a user forced",
-      withExceptions = AssertionError.class)
-  void intactVotersDoNotGiveWayToADiskThatWentOnUnforced() throws IOException {
-    letTheFoundersOldDiskGoOn();
-
-    cluster.start(1, false);
-    cluster.start(2, false);
-
-    cluster.assertComplete(1);
   }
 
   @Test
