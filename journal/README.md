@@ -75,7 +75,8 @@ snapshots and the transfer of a snapshot. The last column names any later decisi
 | | [catching-up](catching-up.md), [waiting-keys](waiting-keys.md) | what a late host's return cost, and new keys in a table on disk | |
 | | [own-backlog](own-backlog.md), [passed-permits](passed-permits.md) | six causes that kept a live checker behind, and four of a semaphore's stall | |
 | | [outages-in-step](outages-in-step.md) | shippers, the index and the watches go through an outage together | |
-| | [waiting-pages](waiting-pages.md) | a checker that is behind keeps its pages, on disk | |
+| | [waiting-pages](waiting-pages.md) | a checker that is behind keeps its pages, on disk | [one-way-in](one-way-in.md) |
+| | [one-way-in](one-way-in.md) | what really held the fleet back, and one way in which all history is read | |
 | | [bursts](bursts.md) | where the live fleet's time goes, and caches by rate | |
 | | [evidence](evidence.md), [retention-and-churn](retention-and-churn.md), [ended-processes](ended-processes.md) | explaining a detection after its trim, trimming while processes come and go, and what those keep | |
 | | [evidence-in-batches](evidence-in-batches.md) | why each slow trim made the next one slower | |

@@ -78,20 +78,9 @@ public final class Checker {
       PageFile file,
       long memoryBytes,
       TaskRunner runner,
-      Overflow overflow,
       Thresholds thresholds) {
-
-    public Resources(
-        HistorySource source,
-        PageFile file,
-        long memoryBytes,
-        TaskRunner runner,
-        Overflow overflow) {
-      this(source, file, memoryBytes, runner, overflow, Thresholds.USUAL);
-    }
-
     public Resources(HistorySource source, PageFile file, long memoryBytes, TaskRunner runner) {
-      this(source, file, memoryBytes, runner, Overflow.NONE);
+      this(source, file, memoryBytes, runner, Thresholds.USUAL);
     }
 
     /** With no thread but the caller's. */
@@ -123,12 +112,7 @@ public final class Checker {
     Scratch scratch = saved == null ? ofIndex.newScratch() : ofIndex.scratch(0);
     run =
         new RunIndex(
-            bases.oldest(),
-            resources.source(),
-            scratch,
-            8 * sixteenth,
-            resources.overflow(),
-            resources.thresholds());
+            bases.oldest(), resources.source(), scratch, 8 * sixteenth, resources.thresholds());
     var pasts = new ScannedPasts();
     ofShards.forEach(pager -> shards.add(new ShardTask(run, pager, pasts)));
     watches = new Watches(run, shards, bases, this.findings);

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.checker.Checker;
 import io.cutwatch.checker.Findings;
-import io.cutwatch.checker.Overflow;
 import io.cutwatch.checker.base.Base;
 import io.cutwatch.checker.explain.Inquiry;
 import io.cutwatch.checker.index.Thresholds;
@@ -93,8 +92,7 @@ final class Host implements Findings {
     long seed = random.nextLong();
     Thresholds varied = thresholds.with(Staging.shortcuts(seed));
     var resources =
-        new Checker.Resources(
-            this::read, scratch, memoryBytes, runners.apply(seed), Overflow.NONE, varied);
+        new Checker.Resources(this::read, scratch, memoryBytes, runners.apply(seed), varied);
     return checkpoint == null
         ? Checker.at(Base.START, resources, this)
         : Checker.restore(checkpoint, Base.START, resources, this);

@@ -6,7 +6,6 @@ import io.cutwatch.api.Prelude;
 import io.cutwatch.checker.Checker;
 import io.cutwatch.checker.Findings;
 import io.cutwatch.checker.MemoryPageFile;
-import io.cutwatch.checker.Overflow;
 import io.cutwatch.checker.base.Base;
 import io.cutwatch.checker.base.BaseMaker;
 import io.cutwatch.checker.base.Cutoff;
@@ -463,7 +462,6 @@ final class TrimmingHost implements Findings {
         files.get(share),
         MEMORY_BYTES,
         new ShuffledRunner(random.nextLong()),
-        Overflow.NONE,
         thresholds);
   }
 

@@ -3,7 +3,6 @@ package io.cutwatch.node.checking;
 import static java.util.Objects.requireNonNull;
 
 import io.cutwatch.checker.Checker;
-import io.cutwatch.checker.Overflow;
 import io.cutwatch.checker.PageFile;
 import io.cutwatch.checker.base.KeptBases;
 import io.cutwatch.checker.base.TrimmedUnreadException;
@@ -63,7 +62,6 @@ final class SnapshotResumption implements Resumption {
   private final JobSnapshots.Config config;
   private final Runnable wake;
   private final Workspace workspace;
-  private final DiskPageFile waiting;
   private final Lender lender;
   private final NeedsRequests needsRequests = new NeedsRequests();
   private @Nullable Open open;
@@ -97,7 +95,6 @@ final class SnapshotResumption implements Resumption {
     this.config = config;
     this.wake = wake;
     workspace = config.workspaceOf(job);
-    waiting = workspace.waiting();
     Scheduler time = config.scheduler();
     lender = new Lender(workspace, time.wallMicros(), time::nanoTime, wake);
   }
@@ -157,12 +154,7 @@ final class SnapshotResumption implements Resumption {
 
     Outbox outbox = supplies.outbox();
     var resources =
-        new Checker.Resources(
-            supplies.source(),
-            file,
-            supplies.memoryBytes(),
-            supplies.runner(),
-            new Overflow(waiting, this::freeBytes));
+        new Checker.Resources(supplies.source(), file, supplies.memoryBytes(), supplies.runner());
     Checker checker =
         from == null
             ? Checker.at(start, resources, outbox)
@@ -176,14 +168,6 @@ final class SnapshotResumption implements Resumption {
     lastBegun = false;
     rested = false;
     return checker;
-  }
-
-  private long freeBytes() {
-    try {
-      return workspace.freeBytes();
-    } catch (IOException e) {
-      return 0;
-    }
   }
 
   /** Erases whatever else the workspace holds. */
@@ -399,7 +383,6 @@ final class SnapshotResumption implements Resumption {
     if (pages != null) {
       pages.close();
     }
-    waiting.keepOnly(part -> false);
   }
 
   @Override

@@ -18,7 +18,6 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * snapshot:  its state's version, a {@link Manifest} as the ledger encodes records, a CRC-32C
  * pages-N:   a {@link DiskPageFile}
- * waiting:   another, with the history that a checker which is behind has yet to read
  * </pre>
  */
 public final class Workspace {
@@ -39,10 +38,6 @@ public final class Workspace {
 
   public DiskPageFile pages(long number) {
     return new DiskPageFile(disk, pagesDirectory(number));
-  }
-
-  public DiskPageFile waiting() {
-    return new DiskPageFile(disk, directory.resolve("waiting"));
   }
 
   private Path pagesDirectory(long number) {

@@ -9,7 +9,7 @@ import io.cutwatch.history.HistoryFormat;
  * ReadTables}.
  */
 public sealed class ByteCounts permits ReadProgress {
-  static final int WORDS = 11;
+  static final int WORDS = 10;
 
   // The encoders have these two words, and the index the next two. It may be a pass behind.
   private static final int READ = 0;
@@ -20,9 +20,6 @@ public sealed class ByteCounts permits ReadProgress {
   private static final long ALL = Long.MAX_VALUE;
 
   private static final int CONFIRMED = 9;
-
-  /** No queued page is waited for up to here: what is unread must come from the store. */
-  private static final int DUE = 10;
 
   /** The length of the prelude that was read in place of the bytes before the first base. */
   private static final int PRELUDE = 4;
@@ -85,18 +82,9 @@ public sealed class ByteCounts permits ReadProgress {
     return Math.max(get(PRELUDE), place(storedLength));
   }
 
-  final void makeDue(long place) {
-    set(DUE, Math.max(get(DUE), place));
-  }
-
-  /** Whether the next bytes to read are among a piece's, which starts at this {@link #place}. */
-  final boolean canTakeFrom(long place) {
-    return get(side + READ) >= Math.max(place, get(PRELUDE));
-  }
-
-  /** How many of the {@link #unreadBytes} are to be read from the store now. */
-  final long dueBytes() {
-    return unreadBefore(get(DUE));
+  /** No page has the byte at such a {@link #place}. */
+  final boolean isInPrelude(long place) {
+    return place < get(PRELUDE);
   }
 
   /** Bytes up to here have been tried. Any beyond {@link #readBytes} are part of one record. */
@@ -147,11 +135,7 @@ public sealed class ByteCounts permits ReadProgress {
   }
 
   public final long unreadBytes() {
-    return unreadBefore(get(CONFIRMED));
-  }
-
-  private long unreadBefore(long place) {
-    return place > get(side + TRIED) ? place - get(side + READ) : 0;
+    return get(CONFIRMED) > triedBytes() ? get(CONFIRMED) - readBytes() : 0;
   }
 
   void save(Saver out) {

@@ -1,18 +1,17 @@
 package io.cutwatch.checker.index;
 
-import io.cutwatch.checker.Overflow;
 import io.cutwatch.model.Pieces;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * Chooses the confirmed bytes that each step reads. Mostly they come in pages, as their hosts
- * shipped them, and are read so however long they must wait. Any others are its {@link Backlog}.
+ * Hears of confirmed bytes, and has each pass read some. Every history is a cursor with a {@link
+ * ReadAhead}. A page adds to those as far as there is room, and the source has whatever they lack.
+ * So a checker reads in the same way whether it is level, behind or has just been restored.
  */
 final class Intake {
-
   /**
    * A pass has a cost for each history. But a longer one gives searches long rows and old
    * landmarks.
@@ -24,74 +23,53 @@ final class Intake {
 
   private static final int MIN_PASS_BYTES = 128 << 10;
 
-  /** A second or two of a busy run. Further pages wait on disk. */
-  private static final int QUEUE_BYTES_PER_HISTORY = 16 << 10;
+  /** A pass whose time was set too far ends at so many times its length. */
+  private static final int MOST_PASSES = 4;
 
-  /** Pages may take so many times the intake's memory, since they do so only for seconds. */
-  private static final int QUEUE_FACTOR = 4;
+  /** A second or two of a busy run. */
+  private static final int AHEAD_BYTES_PER_HISTORY = 16 << 10;
 
-  private static final int MIN_QUEUE_BYTES = 8 << 20;
+  private static final int MIN_AHEAD_BYTES = 8 << 20;
+
+  /** Unread bytes may take so many times the intake's memory, but only during a backlog. */
+  private static final int AHEAD_FACTOR = 4;
 
   /** Less than this is not worth another thread: about half a millisecond. */
   private static final int BYTES_PER_TASK = 48 << 10;
 
-  private static final int BURST_BYTES_PER_PIECE = 16 << 10;
-  private static final int CATCHING_UP_BYTES_PER_PIECE = 1 << 10;
-
-  /** The pages of hosts that catch up are out of step, so only so much of them is queued. */
-  private static final int FLOOD_BYTES_PER_HISTORY = 8 << 10;
-
-  private static final int MIN_FLOOD_BYTES = 1 << 20;
-
-  /** Each goes through the table of every page. */
   private static final int MAX_TASKS = 32;
 
   /** Searches and cursors go back about so far in each history. */
   private static final int TAIL_BYTES = 4 * Blocks.BYTES;
 
   private final RunIndex run;
-  private long memoryBytes;
   private final Watermark watermark;
-  private final List<DecodeTask> decodeTasks = new ArrayList<>();
-  private final PiecesByTimeline piecesOfPass = new PiecesByTimeline();
-  private final PageQueue pages;
   private final Backlog backlog;
-  private final UnpagedBytes unpaged;
   private final ByteCounts counts;
 
   /** The timelines of a snapshot that the store has yet to tell of. */
   private final BitSet coldTails = new BitSet();
 
-  /** By how much the queue's latest pages of hosts that catch up outweigh the others. */
-  private long floodBytes;
+  // Of the pass that has begun.
+  private final List<DecodeTask> tasks = new ArrayList<>();
+  private final AtomicLong allowance = new AtomicLong();
+  private long passBytes;
 
-  private boolean flooded;
+  private long memoryBytes;
 
-  /** The queue was dropped, and it has been swamped ever since. */
-  private boolean backlogHasAll;
+  /** The heap that all {@link ReadAhead}s take. */
+  private long aheadBytes;
 
-  /** The tasks of the pass that has begun. */
-  private List<DecodeTask> chosen = List.of();
-
-  /** The intake may hold so much in bytes that it has fetched, beside its pages. */
-  Intake(RunIndex run, long memoryBytes, Overflow overflow) {
+  Intake(RunIndex run, long memoryBytes) {
     this.run = run;
     this.memoryBytes = memoryBytes;
     watermark = new Watermark(run);
     backlog = new Backlog(run);
-    pages = new PageQueue(overflow, this::readAllFromStore);
-    unpaged = new UnpagedBytes(run.tables(), backlog);
     counts = new ByteCounts(run.tables());
   }
 
   void resize(long bytes) {
     memoryBytes = bytes;
-  }
-
-  void grew(long history, long storedLength, long aliveMicros) {
-    if (grewUnpaged(run.timeline(history).number(), storedLength, aliveMicros)) {
-      run.changed();
-    }
   }
 
   /**
@@ -104,97 +82,68 @@ final class Intake {
         .forEach(each -> coldTails.set(each.number()));
   }
 
+  void grew(long history, long storedLength, long aliveMicros) {
+    if (grow(run.timeline(history).number(), storedLength, aliveMicros)) {
+      run.changed();
+    }
+  }
+
   /** Returns whether this is news. */
-  private boolean grewUnpaged(int timeline, long storedLength, long aliveMicros) {
+  private boolean grow(int timeline, long storedLength, long aliveMicros) {
     counts.moveTo(timeline);
     if (coldTails.get(timeline)) {
       coldTails.clear(timeline);
       int length = (int) Math.min(TAIL_BYTES, counts.readBytes());
       run.source().prefetch(run.numbered(timeline).history(), counts.readBytes() - length, length);
     }
-    long before = counts.confirmedBytes();
     boolean news = counts.grew(storedLength, aliveMicros);
-    if (counts.confirmedBytes() > before) {
-      unpaged.addRest(timeline, before);
+    if (counts.unreadBytes() > 0) {
+      backlog.add(timeline);
     }
     return news;
   }
 
-  void offer(Pieces pieces) {
-    int[] numbers = run.numbers().ofEach(pieces.histories(), pieces.count());
+  void offer(Pieces page) {
+    int[] timelines = run.numbers().ofEach(page.histories(), page.count());
     run.addNamedTimelines();
-    if (run.hasTooManyHistories()) {
-      // A page cannot leave out a piece, so the others are read from the store.
-      for (int i = 0; i < pieces.count(); i++) {
-        long length = pieces.offsets()[i] + pieces.lengths()[i];
-        run.grew(pieces.histories()[i], length, pieces.aliveMicros()[i]);
-      }
-      run.changed();
-      return;
-    }
-    var page = QueuedPage.of(pieces, numbers);
-    boolean queued = page.count() > 0 && admit(page);
+    long roomBytes = maxAheadBytes();
     for (int i = 0; i < page.count(); i++) {
-      int timeline = page.timelines()[i];
-      // A history that was quiet or late would otherwise keep all of the backlog from being ready.
-      boolean joinsBacklog = backlogHasAll && !backlog.hasLagged(timeline);
-      grewUnpaged(timeline, queued && !joinsBacklog ? page.offsets()[i] : page.end(i), 0);
-      counts.grew(page.end(i), pieces.aliveMicros()[i]);
-    }
-    if (queued) {
-      pages.add(page, maxQueueHeap());
+      if (timelines[i] != HistoryNumbers.NONE) {
+        grow(timelines[i], page.offsets()[i] + page.lengths()[i], page.aliveMicros()[i]);
+        keep(timelines[i], page, i, roomBytes);
+      }
     }
     run.changed();
   }
 
-  /** Whether to queue a page. If not, its bytes are read from the store, in Lamport order. */
-  private boolean admit(QueuedPage page) {
-    floodBytes = Math.min(floodBytes, pages.length());
-    if (!isCatchingUp(page)) {
-      floodBytes = Math.max(0, floodBytes - page.length());
-      return true;
+  /** A history that is level has some more room, so that a flood does not crowd it out. */
+  private void keep(int timeline, Pieces page, int piece, long roomBytes) {
+    ReadAhead ahead = run.tables().readAheads[timeline];
+    long next = ahead == null ? counts.readBytes() : ahead.end();
+    long known = next - counts.place(page.offsets()[piece]);
+    if (known < 0
+        || known >= page.lengths()[piece]
+        || counts.isInPrelude(next)
+        || counts.unreadBytes() == 0
+        || aheadBytes >= (ahead == null ? roomBytes + roomBytes / 4 : roomBytes)) {
+      return;
     }
-    boolean full = floodBytes >= maxFlood();
-    flooded |= full;
-    boolean admitted = pages.isEmpty() || (!full && !isBurst(page));
-    floodBytes += admitted ? page.length() : 0;
-    return admitted;
-  }
-
-  /**
-   * After an outage, the pages that fit the queue would take their histories far ahead of the rest.
-   */
-  private void dropFlood() {
-    for (QueuedPage page : pages.removeFromMemory(Intake::isCatchingUp)) {
-      for (int i = 0; i < page.count(); i++) {
-        counts.moveTo(page.timelines()[i]);
-        backlog.add(page.timelines()[i], counts.length(page.end(i)));
-      }
+    if (ahead == null) {
+      ahead = new ReadAhead(next);
+      run.tables().readAheads[timeline] = ahead;
     }
+    aheadBytes -= ahead.heapBytes();
+    ahead.append(
+        page.bytes(),
+        page.starts()[piece] + (int) known,
+        page.lengths()[piece] - (int) known,
+        counts.readBytes());
+    aheadBytes += ahead.heapBytes();
   }
 
-  private void readAllFromStore() {
-    backlogHasAll = true;
-    run.all().forEach(each -> backlog.add(each.number(), each.readProgress().confirmedBytes()));
-  }
-
-  private static boolean isCatchingUp(QueuedPage page) {
-    return page.length() > (long) CATCHING_UP_BYTES_PER_PIECE * page.count();
-  }
-
-  /** Pages are read in order, so a burst of a few histories would hold up all others behind it. */
-  private static boolean isBurst(QueuedPage page) {
-    return page.length() > (long) BURST_BYTES_PER_PIECE * page.count();
-  }
-
-  private long maxQueueHeap() {
-    long wanted = Math.max(MIN_QUEUE_BYTES, (long) QUEUE_BYTES_PER_HISTORY * run.liveCount());
-    return Math.min(QUEUE_FACTOR * memoryBytes, wanted);
-  }
-
-  private long maxFlood() {
-    long wanted = Math.max(MIN_FLOOD_BYTES, (long) FLOOD_BYTES_PER_HISTORY * run.liveCount());
-    return Math.min(memoryBytes / 2, wanted);
+  private long maxAheadBytes() {
+    long wanted = Math.max(MIN_AHEAD_BYTES, (long) AHEAD_BYTES_PER_HISTORY * run.liveCount());
+    return Math.min(AHEAD_FACTOR * memoryBytes, wanted);
   }
 
   long passBytes() {
@@ -204,99 +153,47 @@ final class Intake {
 
   /** Chooses one pass's bytes, and returns the tasks that read them. */
   List<Runnable> beginPass(int parallelism) {
-    if (flooded && !pages.hasSpilled()) {
-      dropFlood();
+    if (backlog.isEmpty()) {
+      return List.of();
     }
-    flooded = false;
-    return hasBacklog() ? plan(parallelism, passBytes()) : List.of();
+    passBytes = passBytes();
+    allowance.set(MOST_PASSES * passBytes);
+    int count = tasksFor(backlog.beginPass(passBytes), parallelism);
+    // Busy histories fetch most often, and so get most of the room.
+    long roomBytes = maxAheadBytes();
+    double growth = aheadBytes > roomBytes ? 0.5 : aheadBytes > roomBytes / 2 ? 1 : 2;
+    long firstBytes = roomBytes / 4 / backlog.timelines().cardinality();
+    var work = new DecodeTask.Work(backlog, allowance, firstBytes, growth, count);
+    for (HistoryReader reader : run.readers(count)) {
+      tasks.add(new DecodeTask(run, tasks.size(), reader, work));
+    }
+    return List.copyOf(tasks);
   }
 
   /** Call once those tasks have ended. */
   void endPass() {
-    if (!chosen.isEmpty()) {
+    if (!tasks.isEmpty()) {
       run.addNamedTimelines();
-      piecesOfPass.clear();
-      backlog.endPass(
-          chosen.stream().mapToLong(task -> task.backlogBytesRead).sum(),
-          chosen.stream().mapToLong(task -> task.readAheadBytesMade).sum());
-      chosen.forEach(task -> task.missed.forEach(timeline -> backlog.add(timeline.number())));
-      chosen = List.of();
+      tasks.forEach(task -> aheadBytes += task.heapBytesTaken);
+      tasks.clear();
+      backlog.endPass(MOST_PASSES * passBytes - allowance.get(), passBytes);
     }
-    backlogHasAll &= backlog.isSwamped();
-    pages.dropAllIfDiskFailed();
-    // A short queue may have causes of the backlog's records, and costs little to fetch with them.
-    if (backlog.isSwamped() && !backlogHasAll && pages.length() < backlog.dueBytes() / 4) {
-      pages.dropAll();
-    }
-    unpaged.releaseReached();
-  }
-
-  /**
-   * A piece is of no use until its history has left the backlog. A backlog of most histories that
-   * grew with each page would never end, and one that is shorter than the queue delays it little.
-   */
-  private boolean pagesWaitForBacklog() {
-    return backlog.isSwamped() || (!backlog.isEmpty() && backlog.dueBytes() < pages.length());
-  }
-
-  private List<Runnable> plan(int parallelism, long passBytes) {
-    List<QueuedPage> taken = new ArrayList<>();
-    boolean wait = pagesWaitForBacklog();
-    Predicate<QueuedPage> isDue = page -> !wait || !backlog.hasAny(page.timelines());
-    long bytes = 0;
-    for (QueuedPage page; bytes < passBytes && (page = pages.pollIf(isDue)) != null; ) {
-      taken.add(page);
-      bytes += page.length();
-    }
-    bytes += backlog.beginPass(2 * passBytes - bytes);
-    int count = tasksFor(bytes + (backlog.farBehind.isEmpty() ? 0 : passBytes), parallelism);
-    piecesOfPass.sort(taken, run.all().size());
-    var work =
-        new DecodeTask.Work(
-            piecesOfPass,
-            backlog.slightlyBehind,
-            backlog.farBehind,
-            backlog.untilTime(),
-            backlog.readsPastDue(),
-            4 * passBytes / count,
-            backlog.readAheadSize(memoryBytes),
-            backlog.freeReadAheads(memoryBytes) / count,
-            count);
-    chosen = decodeTasks(count);
-    chosen.forEach(decodeTask -> decodeTask.assign(work));
-    List<Runnable> all = new ArrayList<>(chosen);
-    if (pages.hasSpilled()) {
-      all.add(
-          () -> {
-            pages.writeBehind();
-            pages.readAhead(3 * passBytes);
-          });
-    }
-    return all;
   }
 
   static int tasksFor(long bytes, int parallelism) {
     return (int) Math.max(1, Math.min(Math.min(MAX_TASKS, parallelism), bytes / BYTES_PER_TASK));
   }
 
-  private List<DecodeTask> decodeTasks(int count) {
-    List<HistoryReader> readers = run.readers(count);
-    for (int number = decodeTasks.size(); number < count; number++) {
-      decodeTasks.add(new DecodeTask(run, number, readers.get(number)));
-    }
-    return decodeTasks.subList(0, count);
-  }
-
   void updateWatermark(long nowNanos) {
-    watermark.update(backlog, pagesWaitForBacklog(), hasBacklog(), nowNanos);
+    watermark.update(backlog, nowNanos);
   }
 
   boolean hasBacklog() {
-    return !pages.isEmpty() || !backlog.isEmpty();
+    return !backlog.isEmpty();
   }
 
   long unreadBytes() {
-    return pages.length() + backlog.dueBytes() + unpaged.length();
+    return backlog.bytes();
   }
 
   Watermark watermark() {

@@ -14,7 +14,7 @@ final class ReadTables {
   long[] byteCounts = {};
   DeclaredFlags[] flags = {};
 
-  /** Bytes from the store that have yet to be read. Only a history in a backlog has any. */
+  /** Only a history with unread bytes has one. */
   @Nullable ReadAhead[] readAheads = {};
 
   /** Call for each timeline in turn, while no task runs. */

@@ -1,7 +1,6 @@
 package io.cutwatch.checker.index;
 
 import io.cutwatch.checker.HistorySource;
-import io.cutwatch.checker.Overflow;
 import io.cutwatch.checker.base.Base;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
@@ -109,17 +108,12 @@ public final class RunIndex {
   private long wholeThrough;
 
   public RunIndex(Base base, HistorySource source, Scratch scratch, long memoryBytes) {
-    this(base, source, scratch, memoryBytes, Overflow.NONE, Thresholds.USUAL);
+    this(base, source, scratch, memoryBytes, Thresholds.USUAL);
   }
 
   /** The index reads a prelude in place of each history's bytes before the base. */
   public RunIndex(
-      Base base,
-      HistorySource source,
-      Scratch scratch,
-      long memoryBytes,
-      Overflow overflow,
-      Thresholds thresholds) {
+      Base base, HistorySource source, Scratch scratch, long memoryBytes, Thresholds thresholds) {
     this.thresholds = thresholds;
     trimming = new Trimming(this, base);
     store = source;
@@ -129,7 +123,7 @@ public final class RunIndex {
     revisit = new Revisit(this);
     revisit.resize(logBytes(memoryBytes));
     cache = new BlockCache(memoryBytes / 8);
-    intake = new Intake(this, memoryBytes / 16, overflow);
+    intake = new Intake(this, memoryBytes / 16);
     passes = new Passes(this, intake);
     frontier = log.frontier;
     resizeAllowances(memoryBytes);

@@ -48,7 +48,7 @@ public final class Watermark {
   private long lateSinceNanos;
 
   /** The last time at which the backlog was the checker's own. */
-  private long swampedNanos;
+  private long heldUpNanos;
 
   private boolean overdue;
   private boolean stalled;
@@ -59,23 +59,19 @@ public final class Watermark {
     punctual = whole;
   }
 
-  /**
-   * Looks again, after reading.
-   *
-   * @param swamped whether all else waits for the backlog
-   * @param moreAtHand whether any confirmed bytes are unread
-   */
-  void update(Backlog backlog, boolean swamped, boolean moreAtHand, long nowNanos) {
-    swampedNanos = swamped ? nowNanos : swampedNanos;
+  /** Looks again, after reading. */
+  void update(Backlog backlog, long nowNanos) {
+    boolean moreAtHand = !backlog.isEmpty();
+    heldUpNanos = backlog.holdsUpAll() ? nowNanos : heldUpNanos;
     long roundNanos = Math.max(0, Math.min(MOST_PATIENCE_NANOS, whole.ageNanos(nowNanos)));
-    whole.update(backlog.farBehind, moreAtHand, nowNanos);
+    whole.update(backlog.inStep(), moreAtHand, nowNanos);
     if (whole.ageNanos(nowNanos) == 0) {
       usualRoundNanos += (roundNanos - usualRoundNanos) / 32;
     }
     patienceNanos = Math.min(MOST_PATIENCE_NANOS, LEAST_PATIENCE_NANOS + 2 * usualRoundNanos);
     if (!late.isEmpty()) {
       reviewLate(nowNanos);
-      punctual.update(backlog.farBehind, moreAtHand, nowNanos);
+      punctual.update(backlog.inStep(), moreAtHand, nowNanos);
     }
     boolean noneWasLate = late.isEmpty();
     punctual = noneWasLate ? whole : punctual;
@@ -84,22 +80,22 @@ public final class Watermark {
       lateSinceNanos = nowNanos;
     }
     if (punctual.ageNanos(nowNanos) >= (noneWasLate ? patienceNanos : OVERDUE_NANOS)) {
-      markLate(backlog.farBehind, nowNanos);
+      markLate(backlog.inStep(), nowNanos);
       if (noneWasLate && !late.isEmpty()) {
         punctual = whole.waitingFor(timeline -> !late.get(timeline) && mayCome(timeline));
-        punctual.update(backlog.farBehind, moreAtHand, nowNanos);
+        punctual.update(backlog.inStep(), moreAtHand, nowNanos);
       }
     }
     if (!moreAtHand) {
       punctual.hasten(nowNanos);
     }
-    overdue = !swamped && punctual.ageNanos(nowNanos) >= OVERDUE_NANOS;
+    overdue = !backlog.holdsUpAll() && punctual.ageNanos(nowNanos) >= OVERDUE_NANOS;
     long pauseNanos =
         lateMovedNanos - lateSinceNanos >= LONG_OUTAGE_NANOS ? LONG_OUTAGE_NANOS : patienceNanos;
     stalled =
         !late.isEmpty()
             && nowNanos - lateMovedNanos >= pauseNanos
-            && !backlog.farBehind.intersects(late);
+            && !backlog.inStep().intersects(late);
   }
 
   /** Whether more of the history may yet be read. */
@@ -111,7 +107,7 @@ public final class Watermark {
 
   /** One whose bytes are here is late only if it is among a few that bring a backlog. */
   private void markLate(BitSet backlog, long nowNanos) {
-    BitSet returning = nowNanos - swampedNanos >= patienceNanos ? backlog : new BitSet();
+    BitSet returning = nowNanos - heldUpNanos >= patienceNanos ? backlog : new BitSet();
     if (heardAtReview.length < run.all().size()) {
       heardAtReview = Arrays.copyOf(heardAtReview, run.all().size());
     }

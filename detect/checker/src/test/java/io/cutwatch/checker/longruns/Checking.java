@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cutwatch.checker.Checker;
 import io.cutwatch.checker.Findings;
 import io.cutwatch.checker.MemoryPageFile;
-import io.cutwatch.checker.Overflow;
 import io.cutwatch.checker.TaskRunner;
 import io.cutwatch.checker.base.Base;
 import io.cutwatch.model.Conclusion;
@@ -28,13 +27,8 @@ final class Checking implements Findings {
   private long nowNanos;
 
   Checking(Shipping shipping, long memoryBytes, TaskRunner runner) {
-    this(shipping, memoryBytes, runner, new Overflow(new MemoryPageFile(), () -> 1L << 40));
-  }
-
-  Checking(Shipping shipping, long memoryBytes, TaskRunner runner, Overflow overflow) {
     this.shipping = shipping;
-    resources =
-        new Checker.Resources(shipping, new MemoryPageFile(), memoryBytes, runner, overflow);
+    resources = new Checker.Resources(shipping, new MemoryPageFile(), memoryBytes, runner);
     checker = Checker.at(Base.START, resources, this);
     checker.factsChanged(shipping.facts(false));
   }

@@ -5,7 +5,6 @@ import static io.cutwatch.checker.longruns.Seeds.pick;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.checker.MemoryPageFile;
-import io.cutwatch.checker.Overflow;
 import io.cutwatch.checker.TaskRunner;
 import io.cutwatch.checker.base.Base;
 import io.cutwatch.checker.causality.Handoffs;
@@ -137,7 +136,7 @@ final class Indexing {
   }
 
   private RunIndex newIndex(Scratch scratch) {
-    return new RunIndex(Base.START, shipping, scratch, anyMemory(), Overflow.NONE, thresholds);
+    return new RunIndex(Base.START, shipping, scratch, anyMemory(), thresholds);
   }
 
   private void start(byte[] snapshot) {

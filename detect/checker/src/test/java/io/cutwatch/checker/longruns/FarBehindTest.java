@@ -3,16 +3,9 @@ package io.cutwatch.checker.longruns;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cutwatch.checker.MemoryPageFile;
-import io.cutwatch.checker.Overflow;
-import io.cutwatch.checker.PageFile;
 import io.cutwatch.checker.TaskRunner;
 import io.cutwatch.checker.longruns.Relay.Shape;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
 import java.util.SplittableRandom;
-import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
@@ -20,17 +13,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** A checker that is further behind than its memory for pages reaches. */
+/** A checker that is further behind than its memory for unread bytes reaches. */
 @Tag("slow")
-class WaitingPagesTest {
-  private static final long AMPLE_BYTES = 1L << 40;
+class FarBehindTest {
   private static final int PROCESSES = 400;
   private static final int TICKS_BEHIND = 150;
 
-  private final MemoryPageFile disk = new MemoryPageFile();
-
   @Test
-  void itCatchesUpFromItsPagesAtAboutTheLiveEffort() {
+  void itCatchesUpInLongReadsAtAboutTheLiveEffort() {
     var live = new Play();
     var behind = new Play();
     live.checking.watch(Relay.TWO_HOLDERS);
@@ -41,25 +31,23 @@ class WaitingPagesTest {
     }
 
     behind.standStill(TICKS_BEHIND);
-    assertThat(disk.bytes()).isGreaterThan(behind.writtenBytes() / 2);
     behind.catchUpWhileTheRunGoesOn();
 
-    assertThat(behind.bytesFetchedToIndex()).isZero();
-    assertThat(behind.shipping.reads.sum()).isLessThan(live.shipping.reads.sum() + PROCESSES);
+    assertThat(behind.bytesFetchedToIndex()).isLessThan(behind.writtenBytes());
+    assertThat(behind.shipping.reads.sum()).isLessThan(behind.writtenBytes() / 4_000);
     assertThat(behind.checking.checker.effort()).isLessThan(live.checking.checker.effort() * 3 / 2);
-    assertThat(disk.bytes()).isZero();
   }
 
   @Test
-  void itAsksTheStoreOnlyForWhatItsPagesLack() {
+  void itAsksTheStoreOnlyForWhatItsPagesLackedAndThenReturnsToThem() {
     var play = new Play();
     long lacking = 0;
     for (int outage = 0; outage < 3; outage++) {
-      play.standStill(20);
+      play.standStill(2);
       lacking += play.missPages(15);
+      play.checking.catchUp();
     }
-    play.standStill(TICKS_BEHIND);
-
+    play.standStill(2);
     play.catchUpWhileTheRunGoesOn();
 
     assertThat(play.bytesFetchedToIndex()).isBetween(lacking, lacking * 5 / 4);
@@ -68,9 +56,7 @@ class WaitingPagesTest {
   private final class Play {
     final Relay relay = new Relay(new Shape(PROCESSES, 100, 4, 8, 5));
     final Shipping shipping = new Shipping(relay.actors, 0, Shipping.Mode.PAGES, 3, 0);
-    final Checking checking =
-        new Checking(
-            shipping, 24 << 20, TaskRunner.inOrder(4), new Overflow(disk, () -> AMPLE_BYTES));
+    final Checking checking = new Checking(shipping, 24 << 20, TaskRunner.inOrder(4));
 
     void tick() {
       relay.play(32);
@@ -113,14 +99,12 @@ class WaitingPagesTest {
 
   @ParameterizedTest
   @MethodSource("seeds")
-  void everyMatchIsFoundWhateverThePagesLackAndTheDiskDoes(long seed) {
+  void everyMatchIsFoundWhateverThePagesLack(long seed) {
     var random = new SplittableRandom(seed);
     var relay = new Relay(new Shape(60, 20, 2, 0, 3));
     var mode = seed % 2 == 0 ? Shipping.Mode.PAGES : Shipping.Mode.MIXED;
     var shipping = new Shipping(relay.actors, seed, mode, 4, 3);
-    PageFile file = seed % 3 == 0 ? new FaultyFile(random.split()) : disk;
-    var overflow = new Overflow(file, () -> seed % 3 == 1 ? 1 << 20 : AMPLE_BYTES);
-    var checking = new Checking(shipping, 1 << 20, TaskRunner.inOrder(2), overflow);
+    var checking = new Checking(shipping, 1 << 20, TaskRunner.inOrder(2));
     checking.watch(Relay.TWO_HOLDERS);
 
     int plants = 0;
@@ -143,42 +127,5 @@ class WaitingPagesTest {
 
     assertThat(checking.detections).hasSize(plants);
     assertThat(checking.checker.lagBytes()).isZero();
-    assertThat(disk.bytes()).isZero();
-  }
-
-  /** Now and then it refuses a write, or changes a byte. */
-  private final class FaultyFile implements PageFile {
-    private final SplittableRandom random;
-
-    FaultyFile(SplittableRandom random) {
-      this.random = random;
-    }
-
-    @Override
-    public void read(long offset, ByteBuffer into) {
-      disk.read(offset, into);
-      if (random.nextInt(10) == 0) {
-        int at = random.nextInt(into.limit());
-        into.put(at, (byte) ~into.get(at));
-      }
-    }
-
-    @Override
-    public void write(long offset, ByteBuffer from) {
-      if (random.nextInt(50) == 0) {
-        throw new UncheckedIOException(new IOException("the disk has failed"));
-      }
-      disk.write(offset, from);
-    }
-
-    @Override
-    public void sync() {
-      disk.sync();
-    }
-
-    @Override
-    public void keepOnly(IntPredicate parts) {
-      disk.keepOnly(parts);
-    }
   }
 }

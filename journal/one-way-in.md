@@ -1,0 +1,51 @@
+# One way in
+
+**Problem.** On six nodes of 4 cores, [the fleet](where-the-time-goes.md#after-the-first-steps) ended 48 s behind. Its racers waited for their stores, and their index had become their largest part.
+History reached the encoder in five ways: queued pages, pages spilled to a file, short reads, reads ahead, and reads "past due". Three states chose among them. The guess was that a burst pushed a racer from the first way to the others.
+
+## What the logs showed
+
+**The guess was wrong.** In a run of `soak --shape fleet --retain 60 --shippers 30` on eight crowded cores, both racers were up to 165 MB behind, and still read nearly all of that from their pages.
+They waited for the store for 33 and 27 s of 128, but for **blocks**: 2 KiB of one history, for a search, a proof or a retention's survey. Once such a block had left the mirror's memory, it took a round trip of 1 to 2 ms.
+They came thousands in a row, and a survey's on the checker's own thread, so single steps took up to 5.5 s. A racer that was behind looked further back from the present, and each fetch drove more pages out.
+
+So the cure had to be in the mirror. With all of the run on the local disk, the checker then needs no file of its own, and no second way.
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| **The mirror writes all that it gets to its cache on disk**, in a segment's blocks, with the directory in memory | Chosen. Each block is then a local read, on the reader's own thread |
+| A larger cache in memory | No. A survey goes back a whole retention, and the heap was already too large |
+| Stores keep pages in their order, as a new format, and every reader is a cursor over those | Not built. It serves only the reading of a backlog, which was not the cause. Blocks would need a second order, and every store an importer |
+| **A cursor for each history, read in step by Lamport time** | Chosen. Pages only fill the cursors' buffers. Each pass is then closed under causes, which pages in the order of their arrival are not |
+| Keep the queue of pages, and only drop its file | Not built. It keeps two orders, and the rules that hold them in step |
+
+A read that does need another node now joins the others of its group in one question. A hole in 500 histories of a group took a question for each, and takes one.
+
+## Who may go ahead
+
+Reading in step would let a returning host's old times hold up everyone. But letting the histories with little to read go ahead is a trap: they then stay level for good, and [are read seconds before their causes](own-backlog.md).
+Two rules were dropped on paper for the same reason. Both let the later part of the run go on at its own pace, and once it had drawn ahead, nothing brought it back.
+
+So histories go ahead only while all their bytes fit eight passes, and either late histories have over a pass, or a flood has fifteen sixteenths of all that is unread. Each pass decides afresh, so there is no state to get stuck in.
+
+**The price.** Groups that never talk have clocks that drift apart. In a backlog, the group with the slowest clock is read first, and the others wait for it.
+
+## Measured
+
+Replays on one thread with a node's flags and memory, side by side on a busy machine, once each. Both builds have the encoder that runs ahead. Every replay gave the recorded detections. The figures are for each message.
+
+| replay | pages in a queue: ns of the thread's CPU; effort | one way |
+| --- | --- | --- |
+| the fleet, from 300 hosts, a step a tick | 728; 19.0 | 679; 17.4 |
+| the fleet, all as a backlog | | 608; 16.1 |
+| standard, with a third of its processes late | 385; 5.8 | 352; 5.8 |
+| `cells`, from 30 hosts | 246; 3.1 | 230; 3.1 |
+
+The fleet's effort fell because its bursts are now read in step. Copying each piece costs no more than linking it did: decoding took 99 against 100, and 140 against 149 on `cells`.
+
+In the soak above, the racers' time in reads of the store fell from 33 and 27 s to 7.4 s each, which includes waits for a core. Their longest steps fell from 5.5 and 3.9 s to 1.5 and 1.2.
+They were still 150 MB behind, since eight cores had to carry the service, 30 shippers and six nodes, and matching took two thirds of their time.
+
+**A span that triples** reaches a full pass in four passes and not eleven. But a restored checker's index then gets further ahead of its watches, and `AfterAnOutageTest` read 5.8 MB again. It still grows by half.
