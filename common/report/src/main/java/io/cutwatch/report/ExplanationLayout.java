@@ -198,7 +198,6 @@ final class ExplanationLayout {
     Interval earlier = requireNonNull(first.interval());
     Interval later = requireNonNull(second.interval());
     Event end = requireNonNull(earlier.end());
-    Event start = requireNonNull(later.start());
     page.heading("A recent near miss");
     var table = new Table("what held", "from", "to", "note");
     for (Interval interval : List.of(earlier, later)) {
@@ -216,6 +215,7 @@ final class ExplanationLayout {
       }
       beyondLimit(earlier, later);
     } else {
+      Event start = requireNonNull(later.start());
       page.sentence(
           second.process() + " had heard that the first was over before it began its own:");
       chain(excerpt, end, start);

@@ -155,7 +155,9 @@ final class SharedWatch {
   /** The share whose near miss has the most to show. */
   WatchChecker nearestMiss() {
     return shares.stream()
-        .max(Comparator.comparingInt(share -> share.recentIntervals().size()))
+        .max(
+            Comparator.comparingInt(
+                share -> share.recentIntervals().stream().mapToInt(List::size).sum()))
         .orElseThrow();
   }
 }

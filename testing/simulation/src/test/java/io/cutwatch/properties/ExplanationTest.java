@@ -175,8 +175,15 @@ class ExplanationTest {
         Condition condition = ConditionParser.parse(watch.condition());
         assertThat(condition.wallKeyword()).isNotNull();
         long slack = Math.min(0, Objects.requireNonNullElse(condition.slackMicros(), 0L));
-        assertThat(end.micros())
-            .isLessThan(miss.lanes().get(1).interval().start().micros() - slack);
+        long lastStart =
+            miss.lanes().stream()
+                .limit(2)
+                .map(lane -> lane.interval().start())
+                .filter(Objects::nonNull)
+                .mapToLong(Excerpt.Event::micros)
+                .max()
+                .orElseThrow();
+        assertThat(end.micros()).isLessThan(lastStart - slack);
       } else {
         assertThat(miss.heard().get(0).event()).isEqualTo(end);
         assertThat(miss.heard().get(0).chain()).isNotEmpty();

@@ -49,6 +49,12 @@ final class Events {
         null);
   }
 
+  /** The death before a restart, in that event's place. */
+  static Event deathBefore(Timeline timeline, long restart) {
+    Long lastAlive = micros(timeline.lastAliveBefore(restart));
+    return new Event(restart, timeline.positionAt(restart), Event.WENT_DOWN, lastAlive, null);
+  }
+
   /** Those from one position to another, both included. */
   List<Event> between(Timeline timeline, long first, long last) {
     List<Event> events = new ArrayList<>();

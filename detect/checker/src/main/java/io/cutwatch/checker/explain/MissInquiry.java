@@ -5,14 +5,18 @@ import io.cutwatch.checker.index.Effort;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.match.WatchChecker;
 import io.cutwatch.checker.match.elimination.KeptInterval;
+import io.cutwatch.checker.match.elimination.NearMisses;
 import io.cutwatch.model.Excerpt;
+import io.cutwatch.model.Excerpt.Event;
 import io.cutwatch.model.Insight;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Explains why a watch has not held. Among the few intervals that its matchers kept, it seeks the
@@ -52,10 +56,13 @@ public final class MissInquiry extends Inquiry {
             .sorted(Comparator.comparingLong(Insight.PartCount::held))
             .limit(MAX_PARTS)
             .toList();
+    watch.recentIntervals().forEach(group -> pairUp(watch.nearMisses(), group));
+    once(() -> tryNextPair(watch.nearMisses()));
+  }
+
+  private void pairUp(NearMisses watch, List<KeptInterval> group) {
     List<KeptInterval> byStart =
-        watch.recentIntervals().stream()
-            .sorted(Comparator.comparingLong(KeptInterval::start))
-            .toList();
+        group.stream().sorted(Comparator.comparingLong(KeptInterval::start)).toList();
     List<KeptInterval> lastEnded =
         byStart.stream()
             .filter(holding -> holding.end() != KeptInterval.OPEN)
@@ -77,11 +84,10 @@ public final class MissInquiry extends Inquiry {
         }
       }
     }
-    once(this::tryNextPair);
   }
 
   /** The first two to start after it come closest, and the last is the surest to follow it. */
-  private void pairUp(WatchChecker watch, KeptInterval ended, List<KeptInterval> byStart) {
+  private void pairUp(NearMisses watch, KeptInterval ended, List<KeptInterval> byStart) {
     List<KeptInterval> later =
         byStart.stream()
             .filter(started -> started.timeline() != ended.timeline())
@@ -94,7 +100,7 @@ public final class MissInquiry extends Inquiry {
     }
   }
 
-  private void tryNextPair() {
+  private void tryNextPair(NearMisses watch) {
     Pair pair = pairs.poll();
     if (pair == null || effortLeft <= 0) {
       conclude(new Insight(null, parts, null));
@@ -103,7 +109,7 @@ public final class MissInquiry extends Inquiry {
     KeptInterval ended = pair.ended();
     KeptInterval started = pair.started();
     if (ended.openAtExit()) { // No message tells of that end.
-      conclude(new Insight(null, parts, draw(ended, started, List.of())));
+      conclude(new Insight(null, parts, draw(watch, ended, started, List.of())));
       return;
     }
     boolean tooFar = pair.tooFar();
@@ -122,22 +128,29 @@ public final class MissInquiry extends Inquiry {
         () -> {
           effortLeft -= search.effortSpent();
           if (tooFar || !search.chain().isEmpty()) {
-            conclude(new Insight(null, parts, draw(ended, started, search.chain())));
+            conclude(new Insight(null, parts, draw(watch, ended, started, search.chain())));
           } else {
-            tryNextPair();
+            tryNextPair(watch);
           }
         });
   }
 
-  private Excerpt draw(KeptInterval ended, KeptInterval started, List<Hop> chain) {
+  private Excerpt draw(
+      NearMisses watch, KeptInterval ended, KeptInterval started, List<Hop> chain) {
     var sketch = new Sketch(run, effort());
-    sketch.addInterval(ended, ended.timeline().process(), 0, true);
+    var events = new Events(run.flagNames());
+    Function<KeptInterval, @Nullable Event> startOf =
+        held ->
+            watch.beganAtDeath(held)
+                ? Events.deathBefore(held.timeline(), held.start())
+                : events.by(held.timeline(), held.start());
+    sketch.addInterval(ended, startOf.apply(ended), ended.timeline().process(), 0, true);
     if (ended.openAtExit()) {
       sketch.endAtExit(ended.timeline());
     }
-    sketch.addInterval(started, sketch.label(started.timeline()), 0, true);
+    sketch.addInterval(started, startOf.apply(started), sketch.label(started.timeline()), 0, true);
     if (!chain.isEmpty()) {
-      Excerpt.Event end = new Events(run.flagNames()).ending(ended.timeline(), ended.end());
+      Event end = events.ending(ended.timeline(), ended.end());
       sketch.addNews(started.timeline(), ended.timeline(), end, false, chain);
     }
     sketch.addContext(ended);

@@ -66,11 +66,6 @@ final class Sketch {
   }
 
   /** The cut, if one is drawn, crosses the interval at {@code cut} or later. */
-  void addInterval(KeptInterval holding, String label, long cut, boolean detailed) {
-    addInterval(holding, events.by(holding.timeline(), holding.start()), label, cut, detailed);
-  }
-
-  /** With this in place of the event at its start. */
   void addInterval(
       KeptInterval holding, @Nullable Event start, String label, long cut, boolean detailed) {
     Timeline timeline = holding.timeline();

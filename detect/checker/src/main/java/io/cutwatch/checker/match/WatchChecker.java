@@ -10,6 +10,7 @@ import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.match.elimination.HistoryChoices;
 import io.cutwatch.checker.match.elimination.KeptInterval;
 import io.cutwatch.checker.match.elimination.Matcher;
+import io.cutwatch.checker.match.elimination.NearMisses;
 import io.cutwatch.checker.match.elimination.Reading;
 import io.cutwatch.checker.match.elimination.Shard;
 import io.cutwatch.checker.match.elimination.WallLimits;
@@ -34,7 +35,6 @@ import io.cutwatch.checker.match.variables.VariableMatcher;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
 import io.cutwatch.checker.scratch.Scratch;
-import io.cutwatch.history.HistoryFormat;
 import io.cutwatch.model.Conclusion;
 import io.cutwatch.model.Gap;
 import io.cutwatch.model.GapList;
@@ -579,45 +579,22 @@ public final class WatchChecker {
     return more;
   }
 
-  /** A few intervals around the latest near miss. */
-  public List<KeptInterval> recentIntervals() {
-    return matchers.values().stream()
-        .map(Matcher::recentIntervals)
-        .max(Comparator.comparingInt(List::size))
-        .orElse(List.of())
-        .stream()
-        .filter(held -> held.end() > origin.floor(held.timeline()) && !goesOnAsOutage(held))
-        .toList();
+  /** A few intervals around each of the latest near misses. */
+  public List<List<KeptInterval>> recentIntervals() {
+    return nearMisses()
+        .groupsWith(
+            matchers.values().stream()
+                .map(Matcher::recentIntervals)
+                .max(Comparator.comparingInt(List::size))
+                .orElse(List.of()));
   }
 
-  /** A restart ends such an interval, but is no reason why the watch has not held. */
-  private boolean goesOnAsOutage(KeptInterval held) {
-    return condition.findsOutages()
-        && held.end() != KeptInterval.OPEN
-        && held.timeline().breaks().isRestart(held.end())
-        && held.terms().stream().allMatch(term -> term.startsWith("NOT "));
+  public NearMisses nearMisses() {
+    return context.nearMisses();
   }
 
   public List<Insight.PartCount> partCounts() {
     return matchers.values().stream().limit(1).flatMap(m -> m.partCounts().stream()).toList();
-  }
-
-  /** Whether the watch's {@code since} rules out an interval that has ended. */
-  public boolean endedBeforeArming(KeptInterval ended) {
-    return context.limits().excludesSeenEnd(ended.timeline(), ended.end(), HistoryFormat.NO_WALL);
-  }
-
-  /**
-   * Whether the wall clock keeps apart an interval that has ended since the arming, and another.
-   */
-  public boolean tooFar(KeptInterval ended, KeptInterval started) {
-    WallLimits limits = context.limits();
-    long startWall = limits.wallAt(started.timeline(), started.start());
-    if (ended.openAtExit()) {
-      return limits.excludesSeenExit(ended.timeline(), startWall);
-    }
-    return (limits.hasSlack() || limits.whileAlive())
-        && limits.excludesSeenEnd(ended.timeline(), ended.end(), startWall);
   }
 
   public List<Gap> gaps(RunGaps runGaps) {

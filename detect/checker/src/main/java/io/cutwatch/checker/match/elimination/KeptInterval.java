@@ -8,13 +8,19 @@ import java.util.List;
  *
  * @param end the time of its ending event, or {@link #OPEN}
  * @param openAtExit it is known to have lasted until its process exited or was killed
+ * @param lastFall see {@link Intervals#lastFall}
  */
 public record KeptInterval(
-    Timeline timeline, List<String> terms, long start, long end, boolean openAtExit) {
+    Timeline timeline,
+    List<String> terms,
+    long start,
+    long end,
+    boolean openAtExit,
+    long lastFall) {
   public static final long OPEN = Long.MAX_VALUE;
 
   public KeptInterval(Timeline timeline, List<String> terms, long start, long end) {
-    this(timeline, terms, start, end, false);
+    this(timeline, terms, start, end, false, start);
   }
 
   /** The same, given that its end has been sought up to this time. */
@@ -24,11 +30,13 @@ public record KeptInterval(
         terms,
         start,
         end,
-        end == OPEN && timeline.hasEnded() && time >= timeline.known());
+        end == OPEN && timeline.hasEnded() && time >= timeline.known(),
+        lastFall);
   }
 
   public static KeptInterval ofHead(Intervals part, List<String> terms) {
-    return new KeptInterval(part.timeline(), terms, part.start(), part.isOpen() ? OPEN : part.end())
+    long end = part.isOpen() ? OPEN : part.end();
+    return new KeptInterval(part.timeline(), terms, part.start(), end, false, part.lastFall())
         .searchedThrough(part.through());
   }
 }

@@ -31,6 +31,11 @@ public final class Lifetimes implements Hazard {
     List<Obstacle> found = new ArrayList<>();
     for (int i = 0; i < all.size(); i++) {
       Obstacle obstacle = obstacleOf(parts.get(i), all.get(i));
+      if (all.get(i).answer() == Answer.NO
+          && parts.get(i).isOpen()
+          && parts.get(i).timeline().hasEnded()) {
+        watch.nearMisses().diedTooSoon(parts.get(i), parts);
+      }
       if (obstacle != null && obstacle.tooSoon() == Answer.YES && !parts.get(i).isOpen()) {
         return List.of(obstacle);
       } else if (obstacle != null) {

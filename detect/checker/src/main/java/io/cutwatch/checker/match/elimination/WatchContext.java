@@ -48,6 +48,7 @@ public final class WatchContext {
   private final Handoffs handoffs;
   private final WallGaps wallGaps;
   private final Outages outages;
+  private final NearMisses nearMisses;
   private final DoubtGaps doubtGaps;
   private final CaveatCheck caveats;
   private final KeyGaps keyGaps = new KeyGaps(this);
@@ -79,6 +80,7 @@ public final class WatchContext {
     scouted = new HashIndex(shard.scratch());
     wallGaps = new WallGaps(run);
     outages = new Outages(shard, limits);
+    nearMisses = new NearMisses(limits);
     doubtGaps = new DoubtGaps(this);
     caveats = new CaveatCheck(run, origin().condition(), limits.any());
     skipped = origin().hadSkipped();
@@ -121,6 +123,10 @@ public final class WatchContext {
 
   public KeyGaps keyGaps() {
     return keyGaps;
+  }
+
+  public NearMisses nearMisses() {
+    return nearMisses;
   }
 
   public Outages outages() {

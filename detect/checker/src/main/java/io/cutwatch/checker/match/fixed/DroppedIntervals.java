@@ -13,10 +13,10 @@ import java.util.List;
  */
 public final class DroppedIntervals {
   private static final int FIRST = 0;
-  private static final int LAST = 2;
-  private static final int WORDS = 4;
+  private static final int LAST = 3;
+  private static final int WORDS = 6;
 
-  /** For each part, the start and end of those two intervals. An end of 0 means none. */
+  /** For each part, the start, end and last fall of those two intervals. An end of 0 means none. */
   private long[] times;
 
   private int turn = -1;
@@ -25,10 +25,11 @@ public final class DroppedIntervals {
     times = new long[WORDS * parts];
   }
 
-  void dropped(int part, long start, long end) {
+  void dropped(int part, long start, long end, long lastFall) {
     int at = WORDS * part + (turn == part ? LAST : FIRST);
     times[at] = start;
     times[at + 1] = end;
+    times[at + 2] = lastFall;
     turn = part;
   }
 
@@ -36,7 +37,9 @@ public final class DroppedIntervals {
     List<KeptInterval> kept = new ArrayList<>();
     for (int at : new int[] {WORDS * index + FIRST, WORDS * index + LAST}) {
       if (times[at + 1] > 0) {
-        kept.add(new KeptInterval(part.timeline(), part.terms(), times[at], times[at + 1]));
+        kept.add(
+            new KeptInterval(
+                part.timeline(), part.terms(), times[at], times[at + 1], false, times[at + 2]));
       }
     }
     if (part.hasHead() && !part.startsAtDeath()) {

@@ -188,7 +188,7 @@ public final class StreamedIntervals implements Intervals {
 
   @Override
   public void drop() {
-    drops.dropped(index, start, end);
+    drops.dropped(index, start, end, lastFall);
     long ended = end;
     start = NONE;
     end = NONE;
