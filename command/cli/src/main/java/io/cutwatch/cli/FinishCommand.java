@@ -3,7 +3,6 @@ package io.cutwatch.cli;
 import io.cutwatch.api.Debugger;
 import io.cutwatch.api.RunFinish;
 import io.cutwatch.cli.console.Terminal;
-import io.cutwatch.cli.console.VerdictWait;
 import io.cutwatch.cli.options.ClusterOptions;
 import io.cutwatch.cli.options.HostsOption;
 import io.cutwatch.cli.options.NameConverter;
@@ -50,7 +49,7 @@ final class FinishCommand implements Callable<Integer> {
     try (Debugger debugger = cluster.connect()) {
       debugger.finishRun(run, new RunFinish(roster, hosts.names));
       if (rosterSeen) {
-        if (VerdictWait.await(debugger, run, VerdictWait.FOR_EVER, false).failed()) {
+        if (SeenRoster.awaitLists(debugger, run).failed()) {
           return ExitStatus.FAILED;
         }
         SeenRoster.of(debugger, run).ifPresent(seen -> debugger.finishRun(run, RunFinish.of(seen)));

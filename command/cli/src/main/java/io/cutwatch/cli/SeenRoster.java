@@ -3,6 +3,8 @@ package io.cutwatch.cli;
 import io.cutwatch.api.Debugger;
 import io.cutwatch.api.StoredHistory;
 import io.cutwatch.cli.console.Terminal;
+import io.cutwatch.cli.console.VerdictWait;
+import io.cutwatch.cli.console.WaitEnd;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.watch.RosterCheck;
 import java.util.List;
@@ -11,6 +13,17 @@ import java.util.Optional;
 /** A roster made of the processes that appeared. */
 final class SeenRoster {
   private SeenRoster() {}
+
+  /** Waits until each host of a finished run has listed its processes, and for no watch. */
+  static WaitEnd awaitLists(Debugger debugger, String run) {
+    return VerdictWait.await(
+        debugger,
+        run,
+        VerdictWait.FOR_EVER,
+        () ->
+            debugger.runs().stream()
+                .anyMatch(info -> info.name().equals(run) && info.awaitedHosts().isEmpty()));
+  }
 
   /** Says why, if there can be none. The run then stays without one, and its watches incomplete. */
   static Optional<List<String>> of(Debugger debugger, String run) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.cutwatch.api.Debugger;
 import io.cutwatch.api.DebuggerException;
 import io.cutwatch.api.Reported;
+import io.cutwatch.api.RunFinish;
 import io.cutwatch.api.RunStart;
 import io.cutwatch.cli.console.FirstDetection;
 import io.cutwatch.cli.console.LiveDetections;
@@ -67,6 +68,28 @@ class WaitingTest {
                 getClass().getClassLoader(), new Class<?>[] {Debugger.class}, away);
 
     assertThat(VerdictWait.await(debugger, "r", VerdictWait.FOR_EVER, false).settled()).isTrue();
+  }
+
+  @Test
+  void theSeenRosterWaitsForTheHostsListsAndForNoWatch() throws Exception {
+    Path spool = root.resolve("spool");
+    try (var node = EmbeddedNode.shipping(root.resolve("node"), spool, "r")) {
+      node.startRun("r", RunStart.watching(List.of(new WatchSpec("w", "busy@a", null))));
+      Probe.builder("a").run("r").spool(spool).open().close();
+      node.finishRun("r", RunFinish.of(null));
+      InvocationHandler neverSettled =
+          (proxy, method, arguments) ->
+              method.getName().equals("awaitVerdicts") ? false : method.invoke(node, arguments);
+      var slow =
+          (Debugger)
+              Proxy.newProxyInstance(
+                  getClass().getClassLoader(), new Class<?>[] {Debugger.class}, neverSettled);
+
+      assertThat(SeenRoster.awaitLists(slow, "r").failed()).isFalse();
+
+      assertThat(node.runs().get(0).awaitedHosts()).isEmpty();
+      assertThat(SeenRoster.of(slow, "r")).contains(List.of("a"));
+    }
   }
 
   @Test

@@ -20,7 +20,9 @@ import org.jspecify.annotations.Nullable;
  * detection. A process or a flag that every host's list lacks is not waited for.
  */
 public final class Finality {
-  /** {@code finish --roster-seen} sends the roster only once the run has settled without one. */
+  /**
+   * {@code finish --roster-seen} sends the roster only once every host has listed its processes.
+   */
   private static final Duration ROSTER_GRACE = Duration.ofSeconds(5);
 
   private final SignsOfLife signsOfLife = new SignsOfLife();
