@@ -1,7 +1,7 @@
 package io.cutwatch.shiviz;
 
-import io.cutwatch.history.Caveats;
 import io.cutwatch.model.BadInputException;
+import io.cutwatch.trace.Script;
 import io.cutwatch.trace.Trace;
 import io.cutwatch.watch.Names;
 import io.cutwatch.watch.NearestName;
@@ -108,7 +108,7 @@ public record Log(
                 .map(
                     term ->
                         term.negated()
-                            ? Caveats.mayBeTrue(term.flag())
+                            ? Script.mayBeTrue(term.flag())
                             : UnmatchedPattern.marker(term)),
             hosts.stream().flatMap(HostFlags::perhapsHidden).map(UnmatchedPattern::marker))
         .distinct()

@@ -1,10 +1,8 @@
 package io.cutwatch.shiviz;
 
-import io.cutwatch.history.Caveats;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.trace.Script;
 import io.cutwatch.trace.Trace;
-import io.cutwatch.watch.FlagName;
 import io.cutwatch.watch.Watch;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -96,7 +94,7 @@ final class Playback {
   private void change(Host host, Event event, Effects effects) {
     for (String flag : host.flags.perhapsLowered()) {
       if (host.unsure.add(flag)) {
-        script.set(new FlagName(Caveats.mayBeFalse(flag), null), true, null);
+        script.mayBeFalse(flag);
       }
     }
     Set<Change> changes = host.flags.apply(effects);

@@ -1,5 +1,6 @@
 package io.cutwatch.trace;
 
+import io.cutwatch.history.Caveats;
 import io.cutwatch.watch.FlagName;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -33,6 +34,16 @@ public final class Script {
 
   public void set(FlagName flag, boolean value, @Nullable String note) {
     add(value ? Op.RAISE : Op.LOWER, numberOf(flag), note);
+  }
+
+  /** From here, the flag may be false where this process has it true. */
+  public void mayBeFalse(String flag) {
+    set(new FlagName(Caveats.mayBeFalse(flag), null), true, null);
+  }
+
+  /** A marker for {@link #build}: the flag may be true wherever a process has it false. */
+  public static String mayBeTrue(String flag) {
+    return Caveats.mayBeTrue(flag);
   }
 
   /** A hold that ends at once. */
