@@ -379,6 +379,12 @@ public final class LedgerState implements LedgerView {
   }
 
   @Override
+  public synchronized @Nullable Retention retention(String run) {
+    RunRecord record = shown().runs.get(run);
+    return record == null || record.retention == null ? null : record.retention.toRetention();
+  }
+
+  @Override
   public synchronized long clocksVersion(String run) {
     RunRecord record = shown().runs.get(run);
     return record == null ? 0 : record.clocksVersion;

@@ -29,6 +29,7 @@ import io.cutwatch.node.histories.ScriptedHistories;
 import io.cutwatch.node.histories.StoredHistories;
 import io.cutwatch.node.peers.Job;
 import io.cutwatch.node.peers.NodeHealth;
+import io.cutwatch.node.peers.Peer;
 import io.cutwatch.node.peers.Peers;
 import io.cutwatch.node.requests.LedgerChanges;
 import io.cutwatch.node.requests.LocalDebugger;
@@ -182,7 +183,7 @@ public final class EmbeddedNode extends LocalDebugger {
             saved,
             new Insights(ledger, checkers, saved),
             ledger.view(),
-            run -> List.of(),
+            run -> Peer.Upkeep.NONE,
             () -> new NodeHealth.Quorum(true, true, true, 1, ""));
     BiConsumer<UUID, Address> noMembers =
         (request, node) -> {

@@ -1,7 +1,6 @@
 package io.cutwatch.node;
 
 import io.cutwatch.api.Timing;
-import io.cutwatch.checker.base.Needs;
 import io.cutwatch.ledger.LedgerView;
 import io.cutwatch.model.Build;
 import io.cutwatch.model.Insight;
@@ -40,7 +39,7 @@ public final class LocalPeer implements Peer {
   private final JobSnapshots snapshots;
   private final Insights insights;
   private final ProcessNames names;
-  private final Function<String, List<Needs.Hold>> holds;
+  private final Function<String, Upkeep> upkeep;
   private final Supplier<NodeHealth.Quorum> quorum;
 
   public LocalPeer(
@@ -50,10 +49,10 @@ public final class LocalPeer implements Peer {
       JobSnapshots snapshots,
       Insights insights,
       LedgerView ledger,
-      Function<String, List<Needs.Hold>> holds,
+      Function<String, Upkeep> upkeep,
       Supplier<NodeHealth.Quorum> quorum) {
     this.ledger = ledger;
-    this.holds = holds;
+    this.upkeep = upkeep;
     this.snapshots = snapshots;
     this.insights = insights;
     this.data = data;
@@ -179,8 +178,8 @@ public final class LocalPeer implements Peer {
   }
 
   @Override
-  public List<Needs.Hold> holds(String run) {
-    return holds.apply(run);
+  public Upkeep upkeep(String run) {
+    return upkeep.apply(run);
   }
 
   @Override

@@ -1,7 +1,6 @@
 package io.cutwatch.server;
 
 import io.cutwatch.api.DebuggerException;
-import io.cutwatch.checker.base.Needs;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.node.DataDirectory;
 import io.cutwatch.node.LocalPeer;
@@ -25,6 +24,7 @@ import io.cutwatch.node.handover.CopyVerifier;
 import io.cutwatch.node.handover.LengthRecorder;
 import io.cutwatch.node.histories.StoredHistories;
 import io.cutwatch.node.peers.NodeHealth;
+import io.cutwatch.node.peers.Peer;
 import io.cutwatch.node.peers.Peers;
 import io.cutwatch.node.requests.Leaves;
 import io.cutwatch.node.requests.LedgerChanges;
@@ -125,7 +125,7 @@ public final class Node implements AutoCloseable {
             saved,
             new Insights(ledger, checkers, saved),
             ledger.view(),
-            this::holds,
+            this::upkeep,
             () -> quorum(ledger.status()));
     peers = resources.add(new Peers(self, local, cluster::lastKnownMembers, config.credential()));
 
@@ -141,6 +141,7 @@ public final class Node implements AutoCloseable {
             saved,
             MemoryAccount.ofNode());
     host = resources.add(new CheckerHost(checkers, context, standby::jobs, standby::isFirst));
+    host.alsoMirror(plans::readsForUpkeep);
     var changes = new LedgerChanges();
     ledger.addListener(changes);
     var departures = new Departures(this::remove);
@@ -239,8 +240,8 @@ public final class Node implements AutoCloseable {
     return peers;
   }
 
-  private List<Needs.Hold> holds(String run) {
-    return retainer.holds(run);
+  private Peer.Upkeep upkeep(String run) {
+    return retainer.upkeep(run);
   }
 
   /** Whether it has caught up, knows the ledger's leader, and applies its commits. */
@@ -312,8 +313,9 @@ public final class Node implements AutoCloseable {
 
   private void reviewPlacement() {
     var round = new HealthRound(peers);
-    standby.review(round, System.nanoTime());
-    host.clusterChanged();
+    if (standby.review(round, System.nanoTime())) {
+      host.clusterChanged();
+    }
     saved.keep(standby.kept(), node -> peers.at(node).snapshots());
     spreader.review(round, ledger.status().role() == LedgerStatus.Role.LEADER, System.nanoTime());
   }

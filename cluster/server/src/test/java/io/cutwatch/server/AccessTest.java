@@ -89,7 +89,7 @@ class AccessTest {
           "all-administer",
           "POST /api/ledger/force",
           "",
-          "GET /peer/health /peer/inventory /peer/index /peer/explain /peer/explain-all /peer/offer /peer/offer-after /peer/chunk /peer/end-lease /peer/survey /peer/progress /peer/histories /peer/copies /peer/timings /peer/holds /peer/history",
+          "GET /peer/health /peer/inventory /peer/index /peer/explain /peer/explain-all /peer/offer /peer/offer-after /peer/chunk /peer/end-lease /peer/survey /peer/progress /peer/histories /peer/copies /peer/timings /peer/upkeep /peer/history",
           "");
 
   private static final Credential OWN =

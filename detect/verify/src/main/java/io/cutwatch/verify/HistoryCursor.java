@@ -28,7 +28,7 @@ final class HistoryCursor {
 
   /** Takes a receive from the sender with this place in {@link HistoryBytes#peers}. */
   interface Receiver {
-    void heard(int peer, long sentAt);
+    void heard(int peer, long heardAt, long sentAt);
   }
 
   final HistoryDecoder record = new HistoryDecoder();
@@ -120,7 +120,7 @@ final class HistoryCursor {
         count = record.nextReceives(peers, senders, times, 0, count - 1);
       }
       for (int i = 0; i < count; i++) {
-        receiver.heard(tape.peerPlaces.getInt(senders[i]), times[2 * i + 1]);
+        receiver.heard(tape.peerPlaces.getInt(senders[i]), times[2 * i], times[2 * i + 1]);
       }
     }
   }

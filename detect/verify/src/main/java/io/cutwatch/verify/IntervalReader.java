@@ -131,6 +131,7 @@ final class IntervalReader {
     }
     for (; cursor.hasRecord() && wantsMore(); cursor.next()) {
       if (cursor.type() == HEARD) {
+        cursor.skipReceives(Long.MAX_VALUE, (peer, heardAt, sentAt) -> {});
         continue;
       }
       if (cursor.type() == RESTART && !dying.isEmpty()) {

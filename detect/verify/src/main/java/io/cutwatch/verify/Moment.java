@@ -64,8 +64,11 @@ final class Moment implements HistoryCursor.Receiver {
     return copy;
   }
 
-  /** Takes in the cursor's record, or a run of receives, unless that comes after this time. */
-  boolean include(HistoryCursor cursor, long time) {
+  /**
+   * Takes in the cursor's record, or a run of receives, unless that comes after this time. Receives
+   * go through {@code receives}, which must pass them on.
+   */
+  boolean include(HistoryCursor cursor, long time, HistoryCursor.Receiver receives) {
     HistoryDecoder record = cursor.record;
     int type = cursor.type();
     if (type == INCOMPLETE
@@ -74,8 +77,8 @@ final class Moment implements HistoryCursor.Receiver {
       return false;
     }
     if (type == HEARD) {
-      heard(cursor.peer(), record.sentAt());
-      cursor.skipReceives(time, this);
+      receives.heard(cursor.peer(), record.heardAt(), record.sentAt());
+      cursor.skipReceives(time, receives);
     } else if (type == DAMAGE) {
       doubtAt = record.time();
       doubtWall = record.wall();
@@ -98,7 +101,7 @@ final class Moment implements HistoryCursor.Receiver {
   }
 
   @Override
-  public void heard(int peer, long sentAt) {
+  public void heard(int peer, long heardAt, long sentAt) {
     if (peer >= heard.length) {
       heard = Arrays.copyOf(heard, peer + 1 + peer / 8);
     }

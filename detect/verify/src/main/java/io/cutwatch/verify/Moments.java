@@ -1,6 +1,7 @@
 package io.cutwatch.verify;
 
 import static io.cutwatch.history.HistoryFormat.DAMAGE;
+import static io.cutwatch.history.HistoryFormat.SKIP;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -16,7 +17,7 @@ final class Moments {
   private static final int MIN_SPACING_BYTES = 256;
 
   /** So that copying what was heard costs less than reading up to the next bookmark. */
-  private static final int SPACING_BYTES_PER_PEER = 2;
+  private static final int SPACING_BYTES_PER_PEER = 8;
 
   /** Every nth bookmark is kept for a distance of this many times n. */
   private static final int DENSITY = 4;
@@ -26,7 +27,38 @@ final class Moments {
 
   private record Bookmark(long number, HistoryCursor.Place place, Moment moment) {}
 
+  /** The furthest point read, with what it has lately heard. */
+  private final class Front implements HistoryCursor.Receiver {
+    final HistoryCursor cursor;
+    final Moment moment;
+    final RecentReceives recent;
+
+    /** No SKIP that it has passed leads to a later time. */
+    long skippedTo;
+
+    Front(@Nullable Bookmark from) {
+      cursor = new HistoryCursor(tape, from == null ? null : from.place);
+      moment = from == null ? new Moment() : from.moment.copy();
+      skippedTo = from == null ? 0 : from.place.time();
+      recent = new RecentReceives(from == null ? 0 : from.place.time() + 1, histories);
+    }
+
+    @Override
+    public void heard(int peer, long heardAt, long sentAt) {
+      moment.heard(peer, heardAt, sentAt);
+      recent.heard(peer, heardAt, sentAt);
+    }
+  }
+
+  static final long NOT_AT_HAND = -1;
+
   final HistoryBytes tape;
+  private final int histories;
+  private @Nullable Front front;
+
+  /** An earlier time is reached from a bookmark. */
+  private long frontTime;
+
   private final List<Bookmark> bookmarks = new ArrayList<>();
   private @Nullable HostClock clock;
   private @Nullable String process;
@@ -38,10 +70,13 @@ final class Moments {
   Moments(HistoryBytes tape, int histories) {
     density = histories <= FEW_HISTORIES ? DENSITY : DENSITY / 2;
     this.tape = tape;
+    this.histories = histories;
   }
 
   long heapBytes() {
-    return tape.heapBytes() + (long) Long.BYTES * bookmarks.size() * tape.peers.size();
+    return tape.heapBytes()
+        + (front == null ? 0 : front.recent.heapBytes())
+        + Long.BYTES * (bookmarks.size() + 1L) * tape.peers.size();
   }
 
   HostClock clock() {
@@ -59,16 +94,54 @@ final class Moments {
   }
 
   Moment at(long time) {
+    if (time >= frontTime) {
+      Front furthest = readOnTo(time);
+      Moment moment = furthest.moment.copy();
+      moment.closeAt(furthest.cursor, time);
+      return moment;
+    }
     Bookmark from = latestBefore(time);
     HistoryCursor cursor = new HistoryCursor(tape, from == null ? null : from.place);
     Moment moment = from == null ? new Moment() : from.moment.copy();
-    for (; moment.include(cursor, time); cursor.next()) {
-      if (cursor.offset() >= nextBookmarkOffset) {
-        leaveBookmark(cursor, moment);
-      }
+    while (moment.include(cursor, time, moment)) {
+      cursor.next();
     }
     moment.closeAt(cursor, time);
     return moment;
+  }
+
+  /**
+   * Gives the receives up to this time that were sent from the floor on, and returns {@link
+   * Moment#missingUpTo}. It returns {@link #NOT_AT_HAND} instead if that takes {@link #at}.
+   */
+  long replayRecent(long floor, long time, HistoryCursor.Receiver receiver) {
+    Front furthest = readOnTo(Math.max(time, frontTime));
+    boolean endsEarly = furthest.cursor.type() == SKIP || !furthest.cursor.hasRecord();
+    if (!furthest.recent.hasAllSentFrom(floor)
+        || furthest.skippedTo >= time
+        || (endsEarly && furthest.cursor.timeBefore() < time)) {
+      return NOT_AT_HAND;
+    }
+    furthest.recent.replay(floor, time, receiver);
+    return furthest.moment.missingUpTo;
+  }
+
+  private Front readOnTo(long time) {
+    Front moving = front == null ? new Front(latestBefore(Long.MAX_VALUE)) : front;
+    // A corrupt record leaves it unusable, and must be met again by the next question.
+    front = null;
+    for (HistoryCursor cursor = moving.cursor;
+        moving.moment.include(cursor, time, moving);
+        cursor.next()) {
+      moving.skippedTo = cursor.type() == SKIP ? cursor.record.time() : moving.skippedTo;
+      if (cursor.offset() >= nextBookmarkOffset) {
+        leaveBookmark(cursor, moving.moment);
+        frontTime = Math.max(frontTime, cursor.record.time() + 1);
+      }
+    }
+    front = moving;
+    frontTime = time;
+    return moving;
   }
 
   Optional<Past.Doubt> lastTrimmedDoubt() {

@@ -31,7 +31,7 @@ final class Past {
   private final LongFunction<Moments> histories;
   private final Long2LongHashMap reached = new Long2LongHashMap(0);
   private final Map<Long, Doubt> doubts = new HashMap<>();
-  private final Map<Long, Long> missingUpTo = new HashMap<>();
+  private final Long2LongHashMap missingUpTo = new Long2LongHashMap(-1);
   private final Map<Long, Long> untaintedUpTo = new HashMap<>();
   private final Queue<Point> unread = new PriorityQueue<>();
   private long hiddenUpTo;
@@ -92,18 +92,38 @@ final class Past {
 
   private void read(Point point) {
     Moments history = histories.apply(point.history);
+    if (floor > 1 && readRecent(history, point)) {
+      return;
+    }
     Moment moment = history.at(point.time);
     for (int peer = 0; peer < moment.heard.length; peer++) {
       if (moment.heard[peer] >= floor) {
         raise(history.tape.peers.getLong(peer), moment.heard[peer]);
       }
     }
-    hiddenUpTo = Math.max(hiddenUpTo, moment.missingUpTo - 1);
+    noteMissing(point, moment.missingUpTo);
     untaintedUpTo.put(point.history, moment.untaintedUpTo);
-    missingUpTo.put(point.history, moment.missingUpTo);
     if (moment.doubtAt > 0) {
       doubts.put(point.history, new Doubt(point.history, moment.doubtAt, moment.doubtWall));
     }
+  }
+
+  /** Only {@link #readFor} has a floor, and nobody asks that for doubts. */
+  private boolean readRecent(Moments history, Point point) {
+    long missing =
+        history.replayRecent(
+            floor,
+            point.time,
+            (peer, heardAt, sentAt) -> raise(history.tape.peers.getLong(peer), sentAt));
+    if (missing != Moments.NOT_AT_HAND) {
+      noteMissing(point, missing);
+    }
+    return missing != Moments.NOT_AT_HAND;
+  }
+
+  private void noteMissing(Point point, long upTo) {
+    hiddenUpTo = Math.max(hiddenUpTo, upTo - 1);
+    missingUpTo.put(point.history, upTo);
   }
 
   private void raise(long history, long time) {

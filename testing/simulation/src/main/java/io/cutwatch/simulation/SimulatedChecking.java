@@ -65,7 +65,7 @@ final class SimulatedChecking {
             snapshots.real,
             new Insights(ledger, checkers, snapshots),
             ledger.view(),
-            run -> List.of(),
+            run -> Peer.Upkeep.NONE,
             () -> QUORUM);
     var context =
         new NodeContext(

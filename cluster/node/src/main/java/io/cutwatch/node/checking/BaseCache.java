@@ -5,7 +5,6 @@ import io.cutwatch.checker.base.KeptBases;
 import io.cutwatch.ledger.LedgerView;
 import io.cutwatch.ledger.Retention;
 import io.cutwatch.ledger.Retention.StoredBase;
-import io.cutwatch.ledger.Run;
 import java.util.stream.Stream;
 
 /** The bases of one run that its checker goes by, read from the ledger once each. Thread-safe. */
@@ -21,7 +20,7 @@ final class BaseCache {
 
   /** As the ledger has them now. Throws {@link HistoryUnreadable} if one is dropped meanwhile. */
   synchronized KeptBases get() {
-    Retention retention = ledger.findRun(run).map(Run::retention).orElse(null);
+    Retention retention = ledger.retention(run);
     if (retention != null) {
       Base newest = open(retention.newest());
       boolean same = retention.oldest().equals(retention.newest());

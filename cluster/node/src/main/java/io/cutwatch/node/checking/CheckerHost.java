@@ -38,6 +38,8 @@ public final class CheckerHost implements Agent, LedgerListener, AutoCloseable {
 
   private final Map<Job, Long> askedNanos = new HashMap<>();
   private final Set<String> erased = new HashSet<>();
+  private final Set<String> mirrored = new HashSet<>();
+  private Predicate<Run> alsoMirrored = run -> false;
   private long newestVersion;
   private volatile boolean closing;
 
@@ -52,6 +54,13 @@ public final class CheckerHost implements Agent, LedgerListener, AutoCloseable {
     this.placedHere = placedHere;
     this.isFirst = isFirst;
     wake = context.scheduler().wakerOf("checker-host", this);
+  }
+
+  /**
+   * Before the start: has the store mirror these runs too, though they may have no checker here.
+   */
+  public void alsoMirror(Predicate<Run> wanted) {
+    alsoMirrored = wanted;
   }
 
   /** Call it once the ledger has caught up: saved state may be newer than a ledger that has not. */
@@ -75,6 +84,7 @@ public final class CheckerHost implements Agent, LedgerListener, AutoCloseable {
   public long step(long nowNanos) {
     if (closing) {
       checkers.jobs().forEach(this::stop);
+      mirrorOnly(Set.of());
       if (ending.values().stream().allMatch(CompletableFuture::isDone)) {
         closed.complete(null);
       }
@@ -107,6 +117,13 @@ public final class CheckerHost implements Agent, LedgerListener, AutoCloseable {
     releaseEnded();
     wanted.removeAll(checkers.jobs());
     ending.keySet().forEach(each -> wanted.remove(each.job));
+    mirrorOnly(
+        Stream.of(
+                wanted.stream().map(Job::run),
+                checkers.jobs().stream().map(Job::run),
+                runs.stream().filter(alsoMirrored).map(Run::name))
+            .flatMap(names -> names)
+            .collect(Collectors.toSet()));
     for (Run run : runs) {
       wanted.stream().filter(job -> job.run().equals(run.name())).forEach(this::begin);
       checkers.of(run.name()).forEach(each -> each.runIsNow(run, isFirst.test(each.job)));
@@ -138,9 +155,21 @@ public final class CheckerHost implements Agent, LedgerListener, AutoCloseable {
     return wanted;
   }
 
+  private void mirrorOnly(Set<String> runs) {
+    for (String run : List.copyOf(mirrored)) {
+      if (!runs.contains(run) && mirrored.remove(run)) {
+        context.histories().mirror(run, false);
+      }
+    }
+    for (String run : runs) {
+      if (mirrored.add(run)) {
+        context.histories().mirror(run, true);
+      }
+    }
+  }
+
   private void begin(Job job) {
     LOG.log(Level.DEBUG, "The work on {0} begins here", job.describe());
-    context.histories().mirror(job.run(), true);
     checkers.add(new RunChecker(job, context));
   }
 
@@ -148,9 +177,6 @@ public final class CheckerHost implements Agent, LedgerListener, AutoCloseable {
     LOG.log(Level.DEBUG, "The work on {0} ends here", job.describe());
     RunChecker stopped = checkers.remove(job);
     awaitEnd(stopped, stopped.stop());
-    if (checkers.of(job.run()).isEmpty()) {
-      context.histories().mirror(job.run(), false);
-    }
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // Waking cannot fail.

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Keeper implements Agent {
   private static final System.Logger LOG = System.getLogger(Keeper.class.getName());
-  private static final long POLL_NANOS = Duration.ofMillis(250).toNanos();
+  private static final long POLL_NANOS = Duration.ofMillis(500).toNanos();
   private static final long RETRY_NANOS = Duration.ofSeconds(2).toNanos();
 
   /** Enough for a lease to lapse, or tries that keep failing would keep the source from saving. */

@@ -17,9 +17,10 @@ import java.util.function.Supplier;
  */
 public final class LedgerRoom {
   private static final long LOOK_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final int MOST_LOOKS_SKIPPED = 10;
   private static final long CLOSE_LOOK_NANOS = Duration.ofMillis(20).toNanos();
 
-  /** No flood takes this much between two looks. */
+  /** No flood takes this much in {@link #LOOK_NANOS}. */
   private static final long AMPLE_BYTES = 512 << 20;
 
   private final Peers peers;
@@ -50,7 +51,9 @@ public final class LedgerRoom {
           peers.ask(all, Peer::health).values().stream().map(NodeHealth::diskFreeBytes).toList();
       hasRoom = !isMostlyBelow(keptBytes, free, all.size());
       boolean close = isMostlyBelow(AMPLE_BYTES, free, all.size());
-      dueNanos = System.nanoTime() + (close ? CLOSE_LOOK_NANOS : LOOK_NANOS);
+      long ample = free.stream().mapToLong(bytes -> bytes / AMPLE_BYTES).min().orElse(0);
+      long looks = Math.max(1, Math.min(MOST_LOOKS_SKIPPED, ample));
+      dueNanos = System.nanoTime() + (close ? CLOSE_LOOK_NANOS : looks * LOOK_NANOS);
     } catch (RejectedExecutionException nodeIsStopping) {
       hasRoom = true;
     } finally {

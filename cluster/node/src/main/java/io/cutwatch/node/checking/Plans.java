@@ -4,6 +4,7 @@ import io.cutwatch.ledger.LedgerView;
 import io.cutwatch.ledger.Run;
 import io.cutwatch.node.peers.Job;
 import io.cutwatch.wire.Address;
+import io.cutwatch.wire.Placement;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -60,6 +61,13 @@ public final class Plans {
     int rank = plan.rank(job, self);
     int third = Math.min(JobPlacement.RACERS, plan.ranking(job).size() - 1);
     return rank <= third ? third - rank : rank;
+  }
+
+  /** Whether this node will read all of the run to trim it, though its store has only a part. */
+  public boolean readsForUpkeep(Run run) {
+    return run.isTrimming()
+        && members.get().size() > Placement.COPIES
+        && rankForUpkeep(run, Split.leadOf(run)) == 0;
   }
 
   /** Whether this node is the first racer of the job. */

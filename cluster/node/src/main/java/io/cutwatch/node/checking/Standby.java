@@ -115,8 +115,11 @@ public final class Standby {
         .collect(Collectors.toMap(Map.Entry::getKey, each -> each.getValue().node()));
   }
 
-  /** Asks the nodes that matter, and revises the decisions. One thread at a time. */
-  public void review(HealthRound round, long nowNanos) {
+  /**
+   * Asks the nodes that matter, revises the decisions, and returns whether this node's part has
+   * changed. One thread at a time.
+   */
+  public boolean review(HealthRound round, long nowNanos) {
     Map<Job, Source> nowKept = new HashMap<>();
     Map<Job, Decision> revised = new HashMap<>();
     Set<Job> nowUncovered = new HashSet<>();
@@ -153,9 +156,16 @@ public final class Standby {
       }
     }
     judgements.forEach(Runnable::run);
+    boolean changed = !roles(revised).equals(roles(decisions)) || !nowUncovered.equals(uncovered);
     decisions = revised;
     uncovered = nowUncovered;
     kept = nowKept;
+    return changed;
+  }
+
+  private static Map<Job, Role> roles(Map<Job, Decision> decisions) {
+    return decisions.entrySet().stream()
+        .collect(Collectors.toMap(Map.Entry::getKey, each -> each.getValue().role()));
   }
 
   private Optional<Source> steadySource(Job job, Optional<Address> best, long nowNanos) {

@@ -7,7 +7,6 @@ import io.cutwatch.checker.base.BaseBytes;
 import io.cutwatch.ledger.LedgerView;
 import io.cutwatch.ledger.Retention;
 import io.cutwatch.ledger.Retention.StoredBase;
-import io.cutwatch.ledger.Run;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 
@@ -18,7 +17,7 @@ public final class Bases {
   /** The base before which the run's history has been trimmed by now. */
   public static Base oldest(LedgerView ledger, String run) {
     for (long tried = -1; ; ) {
-      Retention retention = ledger.findRun(run).map(Run::retention).orElse(null);
+      Retention retention = ledger.retention(run);
       if (retention == null) {
         return Base.START;
       }

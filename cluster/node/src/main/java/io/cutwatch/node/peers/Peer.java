@@ -71,6 +71,16 @@ public interface Peer {
     public static final Duration PATIENCE = Duration.ofSeconds(60);
   }
 
+  /**
+   * What a node does about a run's retention.
+   *
+   * @param holds what holds trimming back, if it made the last try at a base
+   * @param working it is making a base or taking evidence, and has lately got further
+   */
+  record Upkeep(List<Needs.Hold> holds, boolean working) {
+    public static final Upkeep NONE = new Upkeep(List.of(), false);
+  }
+
   /** What the node has of a job's checker, from the most to the least ready for a question. */
   enum Index {
     OPEN,
@@ -124,8 +134,7 @@ public interface Peer {
 
   List<Copy> copies(String run);
 
-  /** What holds the run's trimming back, if this node made the last try at a base. */
-  List<Needs.Hold> holds(String run);
+  Upkeep upkeep(String run);
 
   byte[] read(String run, long history, long offset, int length);
 }

@@ -2,7 +2,6 @@ package io.cutwatch.node.peers;
 
 import io.cutwatch.api.HttpNode;
 import io.cutwatch.api.Timing;
-import io.cutwatch.checker.base.Needs;
 import io.cutwatch.ledger.Codec;
 import io.cutwatch.model.Insight;
 import io.cutwatch.model.WatchProgress;
@@ -118,8 +117,8 @@ public final class RemotePeer implements Peer, SnapshotSource {
   }
 
   @Override
-  public List<Needs.Hold> holds(String run) {
-    return List.of(get(Needs.Hold[].class, HttpNode.target("/peer/holds", "run", run)));
+  public Upkeep upkeep(String run) {
+    return get(Upkeep.class, HttpNode.target("/peer/upkeep", "run", run));
   }
 
   @Override

@@ -302,7 +302,7 @@ final class StatusSurvey {
 
   private List<Needs.Hold> holds(Run run) {
     return Stream.concat(
-            peers.ask(health.keySet(), peer -> peer.holds(run.name())).values().stream()
+            peers.ask(health.keySet(), peer -> peer.upkeep(run.name()).holds()).values().stream()
                 .flatMap(List::stream),
             CheckerHolds.of(run, health.values(), Clock.SYSTEM.wallMicros()).stream())
         .toList();

@@ -46,7 +46,7 @@ final class Compaction {
   private final Ledger ledger;
   private final Peers peers;
   private final Plans plans;
-  private final Retainer.Parts parts;
+  private final HistorySource histories;
   private final Run run;
   private final StoredBase parent;
   private final StoredBase newest;
@@ -62,6 +62,7 @@ final class Compaction {
 
   Compaction(
       Retainer.Parts parts,
+      HistorySource histories,
       Run run,
       Retention retention,
       long lastClaimant,
@@ -70,7 +71,7 @@ final class Compaction {
     ledger = parts.ledger();
     peers = parts.peers();
     plans = parts.plans();
-    this.parts = parts;
+    this.histories = histories;
     this.run = run;
     wallMicros = parts.scheduler()::wallMicros;
     cutMicros = nowMicros;
@@ -220,11 +221,11 @@ final class Compaction {
 
   /** Gives up as soon as another node has made the base. */
   private void read(long history, long offset, byte[] into, int length) {
-    Retention now = ledger.view().run(run.name()).retention();
+    Retention now = ledger.view().retention(run.name());
     if (now == null || !now.newest().equals(newest)) {
       throw new BadInputException("another node has made the base meanwhile");
     }
-    parts.read(run.name(), history, offset, into, length);
+    histories.read(history, offset, into, length);
   }
 
   /**

@@ -1,6 +1,7 @@
 package io.cutwatch.node.retention;
 
 import io.cutwatch.api.StoredHistory;
+import io.cutwatch.checker.HistorySource;
 import io.cutwatch.checker.base.Cutoff;
 import io.cutwatch.history.HistoryFormat;
 import io.cutwatch.ledger.Codec;
@@ -66,6 +67,7 @@ final class EvidenceTaker {
   private static final int READ_PER_FREED = 8;
 
   private final Retainer.Parts parts;
+  private final HistorySource histories;
   private final LedgerView ledger;
   private final Run run;
   private final Retention retention;
@@ -73,7 +75,8 @@ final class EvidenceTaker {
 
   private record Verified(Choice choice, Verification result) {}
 
-  EvidenceTaker(Retainer.Parts parts, Run run, Retention retention) {
+  EvidenceTaker(Retainer.Parts parts, HistorySource histories, Run run, Retention retention) {
+    this.histories = histories;
     this.parts = parts;
     ledger = parts.ledger().view();
     this.run = run;
@@ -167,7 +170,7 @@ final class EvidenceTaker {
   private boolean isDue(Choice choice) {
     long sequence = choice.detection().sequence();
     // Another node may have trimmed meanwhile.
-    Retention now = Objects.requireNonNull(ledger.run(run.name()).retention());
+    Retention now = Objects.requireNonNull(ledger.retention(run.name()));
     return sequence > now.oldest().detections()
         && EvidenceBudget.allows(choice, usedBytes)
         && evidenceOf(choice).isEmpty();
@@ -218,7 +221,7 @@ final class EvidenceTaker {
             .readingFrom(
                 (history, offset, length) -> {
                   byte[] bytes = new byte[length];
-                  parts.read(run.name(), history, offset, bytes, length);
+                  histories.read(history, offset, bytes, length);
                   return bytes;
                 }),
         Runtime.getRuntime().maxMemory() / HEAP_DIVISOR);

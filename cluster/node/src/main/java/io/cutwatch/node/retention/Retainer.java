@@ -1,7 +1,7 @@
 package io.cutwatch.node.retention;
 
 import io.cutwatch.api.Debugger;
-import io.cutwatch.checker.base.Needs;
+import io.cutwatch.checker.HistorySource;
 import io.cutwatch.ledger.Ledger;
 import io.cutwatch.ledger.Retention;
 import io.cutwatch.ledger.Run;
@@ -10,6 +10,7 @@ import io.cutwatch.node.checking.Agent;
 import io.cutwatch.node.checking.Plans;
 import io.cutwatch.node.checking.Scheduler;
 import io.cutwatch.node.histories.TrimmableHistories;
+import io.cutwatch.node.peers.Peer;
 import io.cutwatch.node.peers.Peers;
 import io.cutwatch.node.snapshots.CacheDisk;
 import io.cutwatch.node.waiting.UnavailableException;
@@ -21,13 +22,16 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 
 /** Looks after the runs that have a retention. */
 public final class Retainer implements Agent, AutoCloseable {
   private static final System.Logger LOG = System.getLogger(Retainer.class.getName());
-  private static final long REVIEW_NANOS = 200_000_000;
+  private static final int REVIEWS_PER_RETENTION = 60;
+  private static final long LEAST_REVIEW_NANOS = 200_000_000;
+  private static final long MOST_REVIEW_NANOS = 1_000_000_000;
 
   /** {@code background} makes the bases, and takes evidence. */
   public record Parts(
@@ -39,12 +43,14 @@ public final class Retainer implements Agent, AutoCloseable {
       Executor background,
       Debugger debugger) {
     /** From this node's store if it can. */
-    void read(String run, long history, long offset, byte[] into, int length) {
-      try {
-        store.read(run, history, offset, into, length);
-      } catch (UncheckedIOException notHere) {
-        System.arraycopy(peers.read(run, history, offset, length), 0, into, 0, length);
-      }
+    HistorySource historiesOf(String run) {
+      return (history, offset, into, length) -> {
+        try {
+          store.read(run, history, offset, into, length);
+        } catch (UncheckedIOException notHere) {
+          System.arraycopy(peers.read(run, history, offset, length), 0, into, 0, length);
+        }
+      };
     }
   }
 
@@ -52,6 +58,7 @@ public final class Retainer implements Agent, AutoCloseable {
   private final BaseAges ages;
   private final Map<String, RunRetainer> runs = new ConcurrentHashMap<>();
   private final Lock turn = new ReentrantLock(true);
+  private long reviewNanos = LEAST_REVIEW_NANOS;
   private volatile boolean closed;
 
   public Retainer(Parts parts, Path agesFile) {
@@ -78,7 +85,7 @@ public final class Retainer implements Agent, AutoCloseable {
       return UNTIL_WOKEN;
     }
     attempt(this::review);
-    return REVIEW_NANOS;
+    return reviewNanos;
   }
 
   private void review() {
@@ -86,8 +93,14 @@ public final class Retainer implements Agent, AutoCloseable {
         parts.ledger().view().runs().stream().filter(run -> run.retention() != null).toList();
     runs.keySet().retainAll(retained.stream().map(Run::name).toList());
     long steadyMicros = steadyMicros();
-    ages.review(
-        retained.stream().filter(Run::isTrimming).map(Run::retention).toList(), steadyMicros);
+    List<Retention> trimming =
+        retained.stream().filter(Run::isTrimming).map(Run::retention).toList();
+    ages.review(trimming, steadyMicros);
+    reviewNanos =
+        trimming.stream()
+            .mapToLong(each -> TimeUnit.MILLISECONDS.toNanos(each.retainMillis()))
+            .map(nanos -> Math.max(LEAST_REVIEW_NANOS, nanos / REVIEWS_PER_RETENTION))
+            .reduce(MOST_REVIEW_NANOS, Math::min);
     for (Run run : retained) {
       RunRetainer own =
           runs.computeIfAbsent(
@@ -115,11 +128,12 @@ public final class Retainer implements Agent, AutoCloseable {
     LOG.log(closed ? Level.DEBUG : Level.ERROR, "Cannot trim a run", cause);
   }
 
-  /** What this node last found to hold the run's trimming back. */
-  public List<Needs.Hold> holds(String name) {
+  public Peer.Upkeep upkeep(String name) {
     RunRetainer run = runs.get(name);
-    Retention retention = parts.ledger().view().findRun(name).map(Run::retention).orElse(null);
-    return run == null || retention == null ? List.of() : run.holds(retention);
+    Retention retention = parts.ledger().view().retention(name);
+    return run == null || retention == null
+        ? Peer.Upkeep.NONE
+        : new Peer.Upkeep(run.holds(retention), run.isWorking());
   }
 
   @Override

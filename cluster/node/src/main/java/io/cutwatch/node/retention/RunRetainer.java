@@ -1,5 +1,6 @@
 package io.cutwatch.node.retention;
 
+import io.cutwatch.checker.HistorySource;
 import io.cutwatch.checker.base.Needs;
 import io.cutwatch.ledger.Command;
 import io.cutwatch.ledger.Retention;
@@ -13,9 +14,11 @@ import io.cutwatch.node.peers.Peer;
 import io.cutwatch.node.waiting.Threads;
 import io.cutwatch.os.Headroom;
 import io.cutwatch.store.StoreStatus;
+import io.cutwatch.wire.Address;
 import io.cutwatch.wire.HostId;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -49,6 +52,9 @@ final class RunRetainer {
 
   private static final int MOST_NODES_AWAITED = 6;
 
+  /** Work that has read nothing for so long may be stuck. */
+  private static final long STALL_NANOS = Duration.ofSeconds(10).toNanos();
+
   /** After failures for so long, a trim goes ahead if it may be what frees a full disk. */
   private static final long EVIDENCE_PATIENCE_MICROS = 120_000_000;
 
@@ -72,6 +78,13 @@ final class RunRetainer {
 
   private volatile long notBeforeMicros = Long.MIN_VALUE;
   private volatile boolean making;
+
+  /** When its own work last read history. */
+  private volatile long readNanos;
+
+  /** Another node may then do better, however busy this one is. */
+  private volatile boolean lastTryFailed;
+
   private volatile boolean hostWasAway;
   private volatile boolean takingEvidence;
   private long takingSinceMicros;
@@ -95,8 +108,9 @@ final class RunRetainer {
     this.ages = ages;
     this.turn = turn;
     this.parts = parts;
-    this.background = background;
+    this.background = task -> background.execute(() -> noteOutcome(task));
     reluctance = parts.scheduler().random().nextDouble(0.5, 0.75);
+    readNanos = parts.scheduler().nanoTime() - STALL_NANOS;
     holes = new LastingHoles(parts, background);
     claims = new Claims(parts.ledger());
   }
@@ -126,7 +140,8 @@ final class RunRetainer {
     boolean due = again || (overdueMicros >= 0 && !retention.awaitsTrim());
     if (due && !making && nowMicros >= notBeforeMicros) {
       boolean mayWait = !again && overdueMicros < 1_000 * retention.retainMillis();
-      if (run.watches().isEmpty() || isFreeToMake(lead, first, mayWait)) {
+      if ((run.watches().isEmpty() || isFreeToMake(lead, first, mayWait))
+          && (first || !isAnotherWorking(run))) {
         beginBase(run, retention, lastClaimant, nowMicros);
       }
     }
@@ -175,6 +190,10 @@ final class RunRetainer {
     if (nowMicros - longer < progressMicros) {
       return;
     }
+    if (before > 0 && isAnotherWorking(run)) {
+      progressMicros = nowMicros;
+      return;
+    }
     takingEvidence = true;
     takingSinceMicros = nowMicros;
     background.execute(
@@ -189,6 +208,37 @@ final class RunRetainer {
             takingEvidence = false;
           }
         });
+  }
+
+  /** A pass over a large run can outlast any fixed wait, and the next in line are the racers. */
+  private boolean isAnotherWorking(Run run) {
+    List<Address> others = new ArrayList<>(parts.peers().addresses());
+    others.remove(parts.peers().self());
+    return parts.peers().ask(others, peer -> peer.upkeep(run.name()).working()).containsValue(true);
+  }
+
+  private void noteOutcome(Runnable task) {
+    boolean failed = true;
+    try {
+      task.run();
+      failed = false;
+    } finally {
+      lastTryFailed = failed;
+    }
+  }
+
+  boolean isWorking() {
+    return (making || takingEvidence)
+        && !lastTryFailed
+        && parts.scheduler().nanoTime() - readNanos < STALL_NANOS;
+  }
+
+  private HistorySource historiesOf(Run run) {
+    HistorySource stored = parts.historiesOf(run.name());
+    return (history, offset, into, length) -> {
+      stored.read(history, offset, into, length);
+      readNanos = parts.scheduler().nanoTime();
+    };
   }
 
   /** A watch that the base was made without may have found detections in its cut since. */
@@ -209,7 +259,8 @@ final class RunRetainer {
   /** Returns whether to trim. */
   private boolean takeEvidence(Run run, Retention retention, StoredBase expired, long nowMicros) {
     try {
-      return new EvidenceTaker(parts, run, retention).takeBefore(expired, passedOver, turn);
+      return new EvidenceTaker(parts, historiesOf(run), run, retention)
+          .takeBefore(expired, passedOver, turn);
     } catch (RuntimeException e) {
       claims.reopen();
       Failure before = failureAfter(retention.oldest());
@@ -221,8 +272,7 @@ final class RunRetainer {
       evidenceFailure =
           new Failure(
               retention.oldest().number(),
-              Objects.requireNonNull(parts.ledger().view().run(run.name()).retention())
-                  .evidenceBytes(),
+              Objects.requireNonNull(parts.ledger().view().retention(run.name())).evidenceBytes(),
               sinceMicros,
               new Needs.Hold(reason, retention.oldest().madeMicros()));
       if (nowMicros - sinceMicros < EVIDENCE_PATIENCE_MICROS || !isADiskFilling()) {
@@ -280,7 +330,14 @@ final class RunRetainer {
       // One that was away at the last try may still be shipping what it had.
       boolean away = hasHostAway(run);
       var compaction =
-          new Compaction(parts, run, retention, lastClaimant, wallMicros, !away && !hostWasAway);
+          new Compaction(
+              parts,
+              historiesOf(run),
+              run,
+              retention,
+              lastClaimant,
+              wallMicros,
+              !away && !hostWasAway);
       hostWasAway = away;
       List<Needs.Hold> holds = compaction.make(turn);
       committed = compaction.hasCommitted();

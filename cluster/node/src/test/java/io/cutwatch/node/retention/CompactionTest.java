@@ -48,7 +48,7 @@ class CompactionTest {
       Scheduler clock = answering(Scheduler.class, micros::get);
       var parts = new Retainer.Parts(ledger, null, peers, null, clock, Runnable::run, null);
       var compaction =
-          new Compaction(parts, run, run.retention(), Long.MAX_VALUE, micros.get(), true);
+          new Compaction(parts, null, run, run.retention(), Long.MAX_VALUE, micros.get(), true);
 
       compaction.make(new ReentrantLock());
 

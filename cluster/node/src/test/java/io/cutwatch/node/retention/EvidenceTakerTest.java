@@ -261,7 +261,7 @@ class EvidenceTakerTest {
 
   private void take(Run run) {
     taker = Thread.currentThread();
-    var evidence = new EvidenceTaker(parts, run, run.retention());
+    var evidence = new EvidenceTaker(parts, parts.historiesOf("r"), run, run.retention());
     var base = new Retention.StoredBase(1, 1, 2, run.watch("w").id(), DETECTIONS);
     assertThat(evidence.takeBefore(base, 0, new ReentrantLock())).isTrue();
     taker = null;
@@ -294,7 +294,7 @@ class EvidenceTakerTest {
             saved,
             new Insights(ledger, checkers, saved),
             real.view(),
-            run -> List.of(),
+            run -> Peer.Upkeep.NONE,
             () -> new NodeHealth.Quorum(true, true, true, 1, ""));
     var peers = own.add(new Peers(SELF, counted(Peer.class, local), () -> members, null));
     var debugger =

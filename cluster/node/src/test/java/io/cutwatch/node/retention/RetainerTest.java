@@ -39,6 +39,7 @@ class RetainerTest {
   private long wallMicros = MADE_MICROS;
   private long nanos;
   private int tries;
+  private boolean otherWorks;
   private NodeHealth health =
       new NodeHealth(null, 0, 0, null, List.of(), List.of(), NodeHealth.Cores.UNKNOWN);
 
@@ -175,6 +176,22 @@ class RetainerTest {
     assertThat(seconds).isEqualTo(secondsBetweenBases);
   }
 
+  @Test
+  void aRacerLeavesABaseToTheNodeThatIsStillMakingIt() {
+    List<Address> both = List.of(SELF, new Address(Address.LOOPBACK, 4));
+    // Of two nodes, the second racer goes first.
+    Address racer =
+        new Plans(SELF, ledger.view(), () -> both).isFirst(Job.whole("r")) ? SELF : both.get(1);
+    restart(racer, both);
+    otherWorks = true;
+    pass(10 * RETAIN_SECONDS);
+    assertThat(tries).isZero();
+
+    otherWorks = false;
+    pass(1);
+    assertThat(tries).isOne();
+  }
+
   private void assertTrimAfter(int seconds) {
     pass(seconds);
     assertThat(isTrimmed()).as("trimmed too soon").isFalse();
@@ -206,6 +223,10 @@ class RetainerTest {
 
   /** It makes no bases of its own. A steady clock starts anywhere. */
   private void restart() {
+    restart(SELF, List.of(SELF));
+  }
+
+  private void restart(Address node, List<Address> members) {
     nanos -= 1_000 * HOUR_MICROS;
     var clock =
         (Scheduler)
@@ -221,9 +242,12 @@ class RetainerTest {
             Proxy.newProxyInstance(
                 getClass().getClassLoader(),
                 new Class<?>[] {Peer.class},
-                (self, any, args) -> health);
-    var peers = new Peers(SELF, node -> local, () -> List.of(SELF), Runnable::run);
-    var plans = new Plans(SELF, ledger.view(), () -> List.of(SELF));
+                (self, asked, args) ->
+                    asked.getName().equals("upkeep")
+                        ? new Peer.Upkeep(List.of(), otherWorks)
+                        : health);
+    var peers = new Peers(node, any -> local, () -> members, Runnable::run);
+    var plans = new Plans(node, ledger.view(), () -> members);
     retainer =
         new Retainer(
             new Retainer.Parts(ledger, null, peers, plans, clock, task -> tries++, null),

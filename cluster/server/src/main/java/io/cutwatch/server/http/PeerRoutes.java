@@ -46,7 +46,7 @@ public final class PeerRoutes implements Routes {
         "/peer/histories", request -> answer(request, local.histories(text(request, "run"))));
     routes.get("/peer/copies", request -> answer(request, local.copies(text(request, "run"))));
     routes.get("/peer/timings", request -> answer(request, local.timings(text(request, "run"))));
-    routes.get("/peer/holds", request -> answer(request, local.holds(text(request, "run"))));
+    routes.get("/peer/upkeep", request -> answer(request, local.upkeep(text(request, "run"))));
     routes.get("/peer/history", request -> Routes.answerWithHistory(request, local::read));
   }
 

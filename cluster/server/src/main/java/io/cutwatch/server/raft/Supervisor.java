@@ -43,6 +43,10 @@ import org.slf4j.LoggerFactory;
 final class Supervisor implements Runnable {
   private static final Logger LOG = LoggerFactory.getLogger(Supervisor.class);
   private static final Duration LOOK = Duration.ofMillis(100);
+
+  /** Even if nothing has changed, since the last write may have failed. */
+  private static final int LOOKS_PER_REMEMBERING = 20;
+
   private static final Duration SEATING = Duration.ofSeconds(30);
   private static final Duration REST = Duration.ofSeconds(1);
 
@@ -60,6 +64,8 @@ final class Supervisor implements Runnable {
   private final Observer observer;
   private final Candidacy candidacy;
   private volatile @Nullable Office office;
+  private List<Object> remembered = List.of();
+  private int looksSinceRemembered;
 
   /** A voter with damage that it cannot mend, and without which the others are a majority. */
   private volatile @Nullable Voter dispensable;
@@ -254,10 +260,16 @@ final class Supervisor implements Runnable {
   }
 
   private void rememberMembers(Voter voter) {
+    List<Object> now = List.of(voter, voter.voters(), replica.state().members());
+    if (now.equals(remembered) && ++looksSinceRemembered < LOOKS_PER_REMEMBERING) {
+      return;
+    }
     disk.mark().votesWith(voter.voters());
     if (!voter.leads() && voter.followedLeader().isEmpty()) {
       return; // Its replica may show no more than its snapshot.
     }
+    remembered = now;
+    looksSinceRemembered = 0;
     Identity identity = voter.identity();
     Set<Address> present =
         replica.state().members().stream().map(m -> Address.parse(m.name())).collect(toSet());
