@@ -60,6 +60,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Command.RaiseSpread.class),
   @JsonSubTypes.Type(Command.SplitShare.class),
   @JsonSubTypes.Type(Command.NarrowShare.class),
+  @JsonSubTypes.Type(Command.CallOffSplit.class),
   @JsonSubTypes.Type(Command.PutBasePiece.class),
   @JsonSubTypes.Type(Command.CommitBase.class),
   @JsonSubTypes.Type(Command.KeepEvidence.class),
@@ -431,11 +432,17 @@ public sealed interface Command {
   /** Divides a run that has just started into so many equal shares, if that is more than it has. */
   record RaiseSpread(String run, int spread) implements OfSpread {}
 
-  /** Begins a move in a live run. It has the racers of each part, the donor's own first. */
+  /**
+   * Begins a move in a live run. It has the racers of each part, the donor's own first. With only
+   * those, it gives the share other racers.
+   */
   record SplitShare(String run, Share donor, List<List<String>> racers) implements OfSpread {}
 
   /** Ends a move in a live run. */
   record NarrowShare(String run, Share donor) implements OfSpread {}
+
+  /** Drops the heirs of a move in a live run. */
+  record CallOffSplit(String run, Share donor) implements OfSpread {}
 
   /** A change to a run's {@link Retention}. It is refused once the run is finished. */
   sealed interface OfRetention extends Command {

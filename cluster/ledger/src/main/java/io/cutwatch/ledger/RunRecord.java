@@ -246,6 +246,8 @@ final class RunRecord {
       shares = spread().split(split.donor(), split.racers());
     } else if (command instanceof Command.NarrowShare narrow && finishedMicros == null) {
       shares = spread().narrow(narrow.donor());
+    } else if (command instanceof Command.CallOffSplit off && finishedMicros == null) {
+      shares = spread().withoutHeirsOf(off.donor());
     }
   }
 

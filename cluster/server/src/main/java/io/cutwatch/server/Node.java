@@ -153,18 +153,21 @@ public final class Node implements AutoCloseable {
             new Retainer(
                 new Retainer.Parts(ledger, store, peers, plans, scheduler, background, debugger),
                 data.baseAges()));
-    var recorder = resources.add(new LengthRecorder(self.toString(), ledger, store.account()));
-    var verifier = resources.add(new CopyVerifier(self.toString(), ledger, store.account()));
-    var absences =
-        resources.add(new AbsenceMarker(self.toString(), ledger, store.account(), absentAfter));
-    handover =
-        List.of(
-            scheduler.wakerOf("lengths", recorder),
-            scheduler.wakerOf("verifier", verifier),
-            scheduler.wakerOf("absences", absences));
+    handover = handoverAgents(scheduler, absentAfter);
     serveHttp(debugger, local);
     resources.add(changes);
     resources.add(departures);
+  }
+
+  private List<Runnable> handoverAgents(ThreadScheduler scheduler, Duration absentAfter) {
+    String self = config.self().toString();
+    var recorder = resources.add(new LengthRecorder(self, ledger, store.account()));
+    var verifier = resources.add(new CopyVerifier(self, ledger, store.account()));
+    var absences = resources.add(new AbsenceMarker(self, ledger, store.account(), absentAfter));
+    return List.of(
+        scheduler.wakerOf("lengths", recorder),
+        scheduler.wakerOf("verifier", verifier),
+        scheduler.wakerOf("absences", absences));
   }
 
   private void serveHttp(LocalDebugger debugger, LocalPeer local) {
@@ -290,6 +293,10 @@ public final class Node implements AutoCloseable {
 
         store.trustRevokedWhile(ledger::hearsOfCommits);
         store.followLedger();
+        if (membership.hasReturned()) {
+          standby.nodeHasRestarted();
+          standby.review(new HealthRound(peers), System.nanoTime());
+        }
         host.start();
         retainer.start();
         handover.forEach(Runnable::run);

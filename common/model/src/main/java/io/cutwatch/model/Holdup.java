@@ -17,8 +17,14 @@ public record Holdup(Cause cause, List<String> names, long millis) {
     HOST,
     /** The history is read in time, but some watches do not get through it. */
     WATCH,
-    /** The history comes faster than it is read. */
-    CPU
+    /** The history comes faster than it is read, and the node has no cores to spare. */
+    CPU,
+
+    /** The node has cores to spare, and its checker mostly waits for stored history. */
+    STORE,
+
+    /** The node has cores to spare, which the work does not divide among. */
+    THREAD
   }
 
   /** In plain words, with what to do. */
@@ -33,6 +39,12 @@ public record Holdup(Cause cause, List<String> names, long millis) {
                   + ". Look at its shipper.";
       case WATCH -> "The slowest watches are " + named + ". They are costly, in a flood, or new.";
       case CPU -> "History waits to be read. If this lasts, give the nodes more cores.";
+      case STORE ->
+          "History waits to be fetched, while cores are idle. If this lasts, look at the nodes'"
+              + " disks and network.";
+      case THREAD ->
+          "History waits to be read, while cores are idle. If this lasts, faster cores would help,"
+              + " and more would not.";
     };
   }
 }

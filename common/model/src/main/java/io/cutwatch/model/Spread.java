@@ -84,6 +84,11 @@ public record Spread(List<Entry> entries) {
     return new Spread(List.copyOf(after));
   }
 
+  /** With the donor's move called off, if it is in one. */
+  public Spread withoutHeirsOf(Share donor) {
+    return new Spread(entries.stream().filter(entry -> !donor.equals(entry.donor)).toList());
+  }
+
   /** With every move called off. */
   public Spread withoutHeirs() {
     return new Spread(entries.stream().filter(entry -> entry.donor == null).toList());

@@ -11,12 +11,13 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Splits shares and ends moves at any moment, ready or not, and has nodes copy each other's
- * snapshots as heirs and keepers do. No such decision may change an answer.
+ * Splits shares, and ends moves or calls them off, at any moment, ready or not, and has nodes copy
+ * each other's snapshots as heirs and keepers do. No such decision may change an answer.
  */
 final class SimulatedSpreading {
   static final int MAX_SHARES = 6;
   private static final int MOVE_MILLIS = 800;
+  private static final int CALLED_OFF_ONE_IN = 5;
 
   private final World world;
   private boolean enabled;
@@ -50,9 +51,12 @@ final class SimulatedSpreading {
             .limit(2L + world.random.nextInt(2))
             .toList();
     world.ledger.apply(new Command.SplitShare(World.RUN, donor, racers));
-    world.time.after(
-        world.random.nextInt(MOVE_MILLIS),
-        () -> world.ledger.apply(new Command.NarrowShare(World.RUN, donor)));
+    int millis = world.random.nextInt(MOVE_MILLIS);
+    Command end =
+        millis % CALLED_OFF_ONE_IN == 0
+            ? new Command.CallOffSplit(World.RUN, donor)
+            : new Command.NarrowShare(World.RUN, donor);
+    world.time.after(millis, () -> world.ledger.apply(end));
     underFire.run();
   }
 

@@ -86,6 +86,12 @@ public final class HealthRound {
         .reduce(0, Math::max);
   }
 
+  /** The cores that a node could give to the job: its idle ones, and any that do the job now. */
+  double coresFor(Job job, Address node) {
+    NodeHealth.Cores cores = coresOf(node);
+    return checkers(job, List.of(node)).isEmpty() ? cores.idle() : cores.available();
+  }
+
   NodeHealth.Cores coresOf(Address node) {
     NodeHealth health = of(node);
     return health == null ? NodeHealth.Cores.UNKNOWN : health.cores();

@@ -115,6 +115,11 @@ final class PaceMeter {
       long lagBytes = wasLevel ? 0 : checker.lagBytes();
       long behindMillis = Duration.ofNanos(nowNanos - upToDateNanos).toMillis();
       Holdup holdup = behindMillis < HOLDUP_MILLIS ? null : checker.holdup(behindMillis);
+      if (holdup != null
+          && holdup.cause() == Holdup.Cause.CPU
+          && 2 * storeReadNanos.sum() >= elapsedNanos) {
+        holdup = new Holdup(Holdup.Cause.STORE, List.of(), behindMillis);
+      }
       latest = new NodeHealth.Pace(lagBytes, percent, isSaved.getAsBoolean(), holdup);
       if (LOG.isLoggable(Level.DEBUG)) {
         log(checker, elapsedNanos);

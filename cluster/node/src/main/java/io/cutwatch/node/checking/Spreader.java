@@ -9,12 +9,10 @@ import io.cutwatch.model.Spread;
 import io.cutwatch.node.checking.JobPlacement.NodeState;
 import io.cutwatch.node.peers.Job;
 import io.cutwatch.node.peers.NodeHealth;
-import io.cutwatch.node.peers.NodeHealth.Checking;
 import io.cutwatch.wire.Address;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -25,8 +23,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Splits the shares that are overloaded, onto nodes that are idle, and ends each move once its
- * heirs can take over. One node of a cluster does this, so that no two shares get the same idle
+ * Moves the shares whose racers are short of cores, and splits those that are overloaded, onto
+ * nodes that are idle. One node of a cluster does this, so that no two shares get the same idle
  * nodes. It keeps nothing that another could not find out, and a wrong decision costs only time.
  */
 public final class Spreader {
@@ -41,18 +39,19 @@ public final class Spreader {
   /** A node whose other runs take more of its time is not idle. */
   private static final int IDLE_PERCENT = 25;
 
-  /** An heir reads the whole run too, so its node needs this part of the donor's cores. */
+  /** An heir reads the whole run too, so its node needs this part of the donor's cores, idle. */
   private static final double LEAST_OF_DONORS_CORES = 0.5;
 
-  /** An heir is level for a moment as it opens, before its node has mirrored the run. */
-  private static final long PROBATION_NANOS = Duration.ofSeconds(2).toNanos();
-
+  private static final long LOOK_NANOS = Duration.ofMillis(900).toNanos();
   private static final long LATE_ANSWER_NANOS = Duration.ofSeconds(5).toNanos();
 
   private final Ledger ledger;
   private final Plans plans;
   private final Overloads overloads;
-  private Map<Job, Long> heirsReadyNanos = Map.of();
+  private final Moves moves = new Moves(this::submit);
+  private final SlowRacers slowRacers = new SlowRacers();
+  private @Nullable Long lookedNanos;
+  private long looks;
   private List<Member> members = List.of();
   private long membersChangedNanos;
   private @Nullable Long allHeardNanos;
@@ -67,17 +66,27 @@ public final class Spreader {
   /** Every node calls it in each round. {@code decides} is true on one of them. */
   public void review(HealthRound round, boolean decides, long nowNanos) {
     List<Member> present = ledger.view().members();
-    membersChangedNanos = present.equals(members) ? membersChangedNanos : nowNanos;
-    members = present;
-    Map<Job, Long> ready = new HashMap<>();
+    if (!present.equals(members)) {
+      members = present;
+      membersChangedNanos = nowNanos;
+      moves.membersChanged();
+    }
+    if (lookedNanos != null && nowNanos - lookedNanos < LOOK_NANOS) {
+      return;
+    }
+    lookedNanos = nowNanos;
+    looks++;
     for (Run run : decides ? ledger.view().runs() : List.<Run>of()) {
       if (!run.facts().finished() && JobPlacement.needsChecking(run)) {
         var review = new Review(run, plans.of(run), round, nowNanos);
-        review.endMoves(ready);
-        review.splitOverloaded();
+        moves.review(run, review.plan, round, nowNanos);
+        if (!review.replaceSlowRacers()) {
+          review.splitOverloaded();
+        }
       }
     }
-    heirsReadyNanos = ready;
+    moves.endRound(nowNanos);
+    slowRacers.endRound();
     overloads.forgetUnseen();
   }
 
@@ -85,6 +94,10 @@ public final class Spreader {
   @SuppressWarnings("FutureReturnValueIgnored")
   private void submit(Command.OfSpread command) {
     ledger.submit(command).orTimeout(1, TimeUnit.SECONDS);
+  }
+
+  private static List<String> names(List<Address> nodes) {
+    return nodes.stream().map(Address::toString).toList();
   }
 
   /** One look at one run. */
@@ -106,40 +119,54 @@ public final class Spreader {
       unfinished = plan.split().unfinished(run);
     }
 
-    void endMoves(Map<Job, Long> ready) {
-      for (Job donor : plan.split().jobs()) {
-        List<Spread.Entry> heirs = run.spread().heirsOf(donor.shareIn(run));
-        if (!heirs.isEmpty()
-            && heirs.stream().allMatch(heir -> canTakeOver(Job.of(run.name(), heir), donor))) {
-          long sinceNanos = heirsReadyNanos.getOrDefault(donor, nowNanos);
-          ready.put(donor, sinceNanos);
-          if (nowNanos - sinceNanos >= PROBATION_NANOS) {
-            LOG.log(Level.INFO, "The heirs of {0} take over", donor.describe());
-            submit(new Command.NarrowShare(run.name(), donor.shareIn(run)));
-          }
+    /** Returns whether any share is to get other racers. */
+    boolean replaceSlowRacers() {
+      if (plan.nodes().members().size() <= JobPlacement.RACERS * unfinished.size()) {
+        return false;
+      }
+      unfinished.forEach(job -> round.expect(List.of(racerInTurn(job))));
+      unfinished.forEach(job -> taken.addAll(plan.racers(job)));
+      boolean replaced = false;
+      for (Job job : plan.split().jobs()) {
+        Share share = job.shareIn(run);
+        List<Address> racers =
+            unfinished.contains(job)
+                    && run.spread().maySplit(share)
+                    && (!seemsLevel(job) || slowRacers.suspects(job))
+                ? slowRacers
+                    .successors(job, plan, round, () -> soundIdleNodes(job), nowNanos)
+                    .orElse(null)
+                : null;
+        if (racers != null) {
+          LOG.log(Level.INFO, "The work on {0} moves to more cores: {1}", job.describe(), racers);
+          submit(new Command.SplitShare(run.name(), share, List.of(names(racers))));
+          taken.addAll(racers);
+          replaced = true;
         }
       }
+      taken.clear();
+      return replaced;
     }
 
-    /** It must be as far as the donor, and must outlive the donor's snapshot. */
-    private boolean canTakeOver(Job heir, Job donor) {
-      long donorsLag =
-          likelyCheckers(donor).mapToLong(c -> c.pace().lagBytes()).min().orElse(Long.MAX_VALUE);
-      return !unfinished.contains(heir)
-          || likelyCheckers(heir)
-              .anyMatch(c -> c.pace().saved() && c.pace().lagBytes() <= donorsLag);
+    /** Each look asks one racer, unless that gives cause for more. */
+    private Address racerInTurn(Job job) {
+      return plan.racers(job).get((int) (looks % plan.racers(job).size()));
     }
 
-    private Stream<Checking> likelyCheckers(Job job) {
-      List<Address> likely = plan.ranking(job).stream().limit(Plans.LIKELY).toList();
-      return round.checkers(job, likely).values().stream();
+    private boolean seemsLevel(Job job) {
+      return HealthRound.state(round.of(racerInTurn(job)), job) == NodeState.KEEPING_UP;
+    }
+
+    /** The plan would pass over a node that is marked slow. */
+    private List<Address> soundIdleNodes(Job job) {
+      round.expect(plan.ranking(job));
+      return freeNodes(job).filter(node -> !plan.nodes().slow().contains(node)).toList();
     }
 
     void splitOverloaded() {
       if (plan.nodes().members().size() < JobPlacement.RACERS * (unfinished.size() + 1)) {
         return;
       }
-      unfinished.forEach(job -> round.expect(plan.racers(job).subList(0, 1)));
       List<Job> overloaded = plan.split().jobs().stream().filter(this::needsSplitting).toList();
       if (overloaded.isEmpty()
           || awaitsLateAnswer()
@@ -173,6 +200,8 @@ public final class Spreader {
       return unfinished.contains(job)
           && run.spread().maySplit(share)
           && mostWays(share) > 1
+          && !moves.wasLatelyCalledOff(job)
+          && !seemsLevel(job)
           && plan.racers(job).stream()
               .noneMatch(node -> HealthRound.state(round.of(node), job) == NodeState.KEEPING_UP)
           && overloads.isOverloaded(job, round.checkers(job, plan.ranking(job)).values(), nowNanos)
@@ -217,13 +246,15 @@ public final class Spreader {
     }
 
     private List<Address> idleNodes(Job job) {
-      Set<String> leaving = ledger.view().leaving();
       double leastCores = LEAST_OF_DONORS_CORES * round.mostCores(job, plan.ranking(job));
+      return freeNodes(job).filter(node -> round.coresFor(job, node) >= leastCores).toList();
+    }
+
+    private Stream<Address> freeNodes(Job job) {
+      Set<String> leaving = ledger.view().leaving();
       return plan.ranking(job).stream()
-          .filter(node -> round.coresOf(node).available() >= leastCores)
           .filter(node -> !taken.contains(node) && !leaving.contains(node.toString()))
-          .filter(node -> isIdle(round.of(node), job))
-          .toList();
+          .filter(node -> isIdle(round.of(node), job));
     }
 
     private boolean isIdle(@Nullable NodeHealth node, Job job) {
@@ -244,7 +275,7 @@ public final class Spreader {
       List<List<String>> racers =
           Stream.concat(Stream.of(own), idle.stream())
               .limit(mostWays(share))
-              .map(pair -> pair.stream().map(Address::toString).toList())
+              .map(Spreader::names)
               .toList();
       LOG.log(
           Level.INFO, "The work on {0} is too much, and is split: {1}", donor.describe(), racers);

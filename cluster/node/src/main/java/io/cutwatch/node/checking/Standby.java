@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
@@ -33,12 +32,6 @@ public final class Standby {
 
   /** Racers in cold JVMs start slowly, and a newcomer would be no faster. */
   private static final long STEP_IN_FOR_LAG_NANOS = Duration.ofSeconds(15).toNanos();
-
-  /** A third checker has the same work and a later start, so it needs so many times the cores. */
-  private static final double CORES_TO_OVERTAKE = 1.4;
-
-  /** Longer than a reading of the cores takes. */
-  private static final long STEP_IN_FOR_CORES_NANOS = Duration.ofSeconds(3).toNanos();
 
   /** Stepping in again would mean catching up again. */
   private static final long STEP_OUT_NANOS = Duration.ofSeconds(15).toNanos();
@@ -58,8 +51,14 @@ public final class Standby {
   /** A keeper sits out a pause or an election, since starting over means copying it all. */
   private static final long KEEP_ON_NANOS = Duration.ofSeconds(5).toNanos();
 
+  /** A node that has restarted is cold, has copies to fetch, and may fail again. */
+  private static final long RECOVERY_NANOS = Duration.ofSeconds(30).toNanos();
+
   private enum Role {
     RACING,
+
+    /** A racer that has just restarted, and leaves the job to those that stepped in. */
+    RECOVERING,
     HANDING_OVER,
     STEPPED_IN,
     WATCHING
@@ -80,11 +79,17 @@ public final class Standby {
   private volatile Set<Job> uncovered = Set.of();
 
   private volatile Map<Job, Source> kept = Map.of();
+  private boolean restarted;
 
   public Standby(LedgerView ledger, Plans plans) {
     this.self = plans.self();
     this.ledger = ledger;
     this.plans = plans;
+  }
+
+  /** Call it just before the first review, if the node was a member before it started. */
+  public void nodeHasRestarted() {
+    restarted = true;
   }
 
   /** The checking that this node should be doing for a run. Any thread may ask. */
@@ -96,7 +101,9 @@ public final class Standby {
       unfinished.stream().filter(job -> plan.racers(job).contains(self)).forEach(jobs::add);
       decisions.forEach(
           (job, decision) -> {
-            if (unfinished.contains(job) && decision.role() != Role.WATCHING) {
+            if (decision.role() == Role.RECOVERING) {
+              jobs.remove(job);
+            } else if (unfinished.contains(job) && decision.role() != Role.WATCHING) {
               jobs.add(job);
             }
           });
@@ -135,7 +142,18 @@ public final class Standby {
           judgements.add(() -> addIfUncovered(job, round.states(job, ahead), nowUncovered));
         }
         if (rank < JobPlacement.RACERS) {
-          revised.put(job, new Decision(Role.RACING, nowNanos, false));
+          boolean recovers =
+              (restarted || last.role() == Role.RECOVERING)
+                  && nowNanos - last.agreedNanos() < RECOVERY_NANOS
+                  && run.spread().size() == 1
+                  && isCovered(job, plan, round);
+          revised.put(
+              job,
+              recovers
+                  ? new Decision(Role.RECOVERING, last.agreedNanos(), false)
+                  : new Decision(Role.RACING, nowNanos, false));
+        } else if (last.role() == Role.RECOVERING) {
+          revised.put(job, new Decision(Role.WATCHING, nowNanos, false));
         } else if (isDue(last, rank - JobPlacement.RACERS, nowNanos)) {
           round.expect(plan.racers(job));
           judgements.add(
@@ -157,6 +175,7 @@ public final class Standby {
     }
     judgements.forEach(Runnable::run);
     boolean changed = !roles(revised).equals(roles(decisions)) || !nowUncovered.equals(uncovered);
+    restarted = false;
     decisions = revised;
     uncovered = nowUncovered;
     kept = nowKept;
@@ -218,11 +237,8 @@ public final class Standby {
     int up = states.size() - Collections.frequency(states, NodeState.DOWN);
     long stepInNanos = up < JobPlacement.RACERS ? STEP_IN_NANOS : STEP_IN_FOR_LAG_NANOS;
     if (round.areRacersOverloaded(job, ahead.subList(0, states.size()))) {
-      needed =
-          last.role() == Role.WATCHING
-              ? isFirstToOvertake(job, ahead, round)
-              : !isOvertaken(job, ahead, round);
-      stepInNanos = STEP_IN_FOR_CORES_NANOS;
+      // A third checker would have the same work and a later start.
+      needed = last.role() != Role.WATCHING && !isOvertaken(job, ahead, round);
     }
     needed = needed && !(goesOn && isBehindWithOwn(run, round));
     if (kept.containsKey(job) && ahead.stream().allMatch(node -> round.of(node) == null)) {
@@ -242,7 +258,7 @@ public final class Standby {
               Role.WATCHING,
               ownJobs(run).isEmpty() ? STEP_OUT_NANOS : HAND_OVER_NANOS,
               nowNanos);
-      case RACING, HANDING_OVER ->
+      case RACING, RECOVERING, HANDING_OVER ->
           move(
               last,
               Role.HANDING_OVER,
@@ -253,10 +269,15 @@ public final class Standby {
     };
   }
 
-  private boolean isFirstToOvertake(Job job, List<Address> ahead, HealthRound round) {
-    double leastCores = CORES_TO_OVERTAKE * round.mostCores(job, ahead);
-    Predicate<Address> could = node -> round.coresOf(node).idle() > leastCores;
-    return ahead.size() < MAX_ASKED && could.test(self) && ahead.stream().noneMatch(could);
+  /** Whether two others keep up with the job, each from a snapshot of its own. */
+  private boolean isCovered(Job job, Plan plan, HealthRound round) {
+    List<Address> others =
+        plan.ranking(job).stream().limit(Plans.LIKELY).filter(node -> !node.equals(self)).toList();
+    return round.checkers(job, others).entrySet().stream()
+            .filter(each -> !each.getValue().borrowing())
+            .filter(each -> HealthRound.state(round.of(each.getKey()), job) == NodeState.KEEPING_UP)
+            .count()
+        >= JobPlacement.RACERS;
   }
 
   /** Such a racer would be lost along with its lender, which may even be this node. */

@@ -55,6 +55,11 @@ public record NodeHealth(
   public record Cores(double own, double idle) {
     public static final Cores UNKNOWN = new Cores(0, 0);
 
+    /** Whether a further thread would get a core, as far as that is known. */
+    public boolean hasSpare() {
+      return idle >= Math.max(1, available() / 4);
+    }
+
     public double available() {
       return own + idle;
     }
@@ -80,6 +85,17 @@ public record NodeHealth(
       Pace pace) {
     /** It will never get through on this node. */
     public static final int FOR_GOOD = Integer.MAX_VALUE;
+  }
+
+  /** Why its checker of the job is behind, given what its cores do. */
+  public @Nullable Holdup holdup(Job job) {
+    Checking checking = checking(job);
+    Holdup seen = checking == null ? null : checking.pace().holdup();
+    if (seen == null || seen.cause() == Holdup.Cause.HOST || seen.cause() == Holdup.Cause.WATCH) {
+      return seen;
+    }
+    Holdup.Cause ifIdle = seen.cause() == Holdup.Cause.CPU ? Holdup.Cause.THREAD : seen.cause();
+    return new Holdup(cores.hasSpare() ? ifIdle : Holdup.Cause.CPU, seen.names(), seen.millis());
   }
 
   public @Nullable Checking checking(Job job) {

@@ -1,5 +1,7 @@
 package io.cutwatch.node.requests;
 
+import static java.util.Objects.requireNonNull;
+
 import io.cutwatch.api.Status;
 import io.cutwatch.checker.base.Needs;
 import io.cutwatch.ledger.LedgerView;
@@ -31,6 +33,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -41,12 +44,18 @@ final class StatusSurvey {
   private static final Comparator<Status.Job> JOB_ORDER =
       Comparator.comparing(Status.Job::run).thenComparing(Status.Job::part);
 
+  private static final Comparator<NodeHealth.Pace> BEST_PACE =
+      Comparator.comparingLong(NodeHealth.Pace::lagBytes)
+          .thenComparing(pace -> pace.holdup() != null);
+
   private final LedgerView ledger;
   private final Peers peers;
   private final Predicate<String> showsProject;
   private final Map<Address, NodeHealth> health;
   private final Map<Address, Peer.Inventory> inventories;
   private final Map<String, Map<String, WatchProgress>> progressByRun = new HashMap<>();
+
+  private final Map<String, Plan> plans = new HashMap<>();
 
   /** How many nodes have each hole, and no offer to fill it. */
   private final Map<StoreStatus.Lack, Long> holes;
@@ -163,8 +172,39 @@ final class StatusSurvey {
   }
 
   private Map<String, WatchProgress> progressOf(Run run) {
-    return progressByRun.computeIfAbsent(
-        run.name(), name -> peers.progress(run, nodesDoing(job -> job.run().equals(name))));
+    return progressByRun.computeIfAbsent(run.name(), name -> askForProgress(run));
+  }
+
+  /** An account takes a checker's own time, so one is asked for each share, if that will do. */
+  private Map<String, WatchProgress> askForProgress(Run run) {
+    List<Address> all = nodesDoing(job -> job.run().equals(run.name()));
+    Plan plan = planOf(run);
+    List<Optional<Address>> best =
+        plan.split().jobs().stream().map(job -> bestChecker(plan, job)).toList();
+    List<Address> few = best.stream().flatMap(Optional::stream).distinct().toList();
+    if (few.size() == all.size() || best.contains(Optional.<Address>empty())) {
+      return peers.progress(run, all);
+    }
+    Map<String, WatchProgress> progress = peers.progress(run, few);
+    boolean whole =
+        run.watches().stream()
+            .allMatch(w -> progress.containsKey(w.name()) || !JobPlacement.needsChecking(w));
+    return whole ? progress : peers.progress(run, all);
+  }
+
+  private Optional<Address> bestChecker(Plan plan, Job job) {
+    Function<Address, NodeHealth.Checking> checking =
+        node -> requireNonNull(requireNonNull(health.get(node)).checking(job));
+    return nodesDoing(job::equals).stream()
+        .filter(node -> checking.apply(node).problem() == null)
+        .min(
+            Comparator.comparing(checking.andThen(NodeHealth.Checking::pace), BEST_PACE)
+                .thenComparing(plan.sparingTheFirst(job)));
+  }
+
+  private Plan planOf(Run run) {
+    return plans.computeIfAbsent(
+        run.name(), name -> new Plan(run, Candidates.of(ledger, peers.addresses())));
   }
 
   private List<String> leaving(Address node) {
@@ -223,7 +263,7 @@ final class StatusSurvey {
   }
 
   private Status.Run run(Run run) {
-    var plan = new Plan(run, Candidates.of(ledger, peers.addresses()));
+    Plan plan = planOf(run);
     Split split = plan.split();
     Map<String, WatchProgress> progress = progressOf(run);
     List<Peer.Held> histories = peers.histories(run.name(), health.keySet());
@@ -261,13 +301,9 @@ final class StatusSurvey {
 
   private Optional<Holdup> holdupOf(Job job) {
     return health.values().stream()
-        .map(node -> node.checking(job))
-        .filter(Objects::nonNull)
-        .map(NodeHealth.Checking::pace)
-        .min(
-            Comparator.comparingLong(NodeHealth.Pace::lagBytes)
-                .thenComparing(pace -> pace.holdup() != null))
-        .map(NodeHealth.Pace::holdup);
+        .filter(node -> node.checking(job) != null)
+        .min(Comparator.comparing(node -> requireNonNull(node.checking(job)).pace(), BEST_PACE))
+        .map(node -> node.holdup(job));
   }
 
   private Status.Share share(Run run, Plan plan, Spread.Entry entry) {

@@ -145,18 +145,79 @@ class JobPlacementTest {
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
-  void aShareWhoseRacersHaveHalfTheirCoresGetsAThirdCheckerUntilTheyAreLevel(int spread) {
+  void aShareWhoseRacersHaveHalfTheirCoresMovesToNodesWithMore(int spread) {
+    join(1);
     raise(spread);
     Job share = plan().split().jobs().get(0);
-    List<Address> racers = plan().racers(share);
-    cores = node -> racers.contains(node) ? 2 : 4;
-    behind = (node, job) -> racers.contains(node);
-    assertThat(checkersAfter(8, share)).hasSize(3);
-    assertThat(checkersAfter(60, share)).hasSize(3);
-    assertThat(members).allMatch(node -> jobs(node).size() <= 1);
+    List<Address> slow = plan().racers(share);
+    cores = node -> slow.contains(node) ? 2 : 4;
+    behind = (node, job) -> slow.contains(node);
 
-    behind = (node, job) -> false;
+    pass(4);
+    assertThat(plan().racers(share)).doesNotContainAnyElementsOf(slow);
+    assertThat(slow).as("until they are overtaken").allMatch(node -> jobs(node).contains(share));
     assertThat(checkersAfter(60, share)).containsExactly(0, 1);
+    assertThat(members).allMatch(node -> jobs(node).size() <= 1);
+    assertThat(run().spread().size()).isEqualTo(spread);
+  }
+
+  @Test
+  void oneSlowRacerIsReplacedFromAnotherZoneThanItsPartners() {
+    join(1);
+    nameZones(2);
+    List<Address> before = plan().racers(WHOLE);
+    cores = node -> node.equals(before.get(1)) ? 2 : 4;
+    behind = (node, job) -> node.equals(before.get(1));
+    pass(60);
+
+    assertThat(plan().racers(WHOLE)).startsWith(before.get(0)).doesNotContain(before.get(1));
+    assertThat(plan().racers(WHOLE)).map(node -> members.indexOf(node) % 2).doesNotHaveDuplicates();
+    assertThat(checkersAfter(1)).containsExactly(0, 1);
+  }
+
+  @Test
+  void racersWithFewCoresStayWhileTheyKeepUpOrAwaitAHost() {
+    cores = node -> ranked.indexOf(node) < 2 ? 2 : 4;
+    pass(60);
+    behind = (node, job) -> true;
+    awaitsHost = node -> true;
+    pass(60);
+
+    assertThat(plan().racers(WHOLE)).isEqualTo(ranked.subList(0, 2));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRestartedRacerLeavesItsShareToOthersForHalfAMinuteUnlessOneFails(boolean partnerFails) {
+    Address racer = ranked.get(0);
+    down.add(racer);
+    pass(5);
+    down.clear();
+    var restarted = new Standby(ledger.view(), new Plans(racer, ledger.view(), () -> members));
+    restarted.nodeHasRestarted();
+    standbys.put(racer, restarted);
+    assertThat(checkersAfter(25)).containsExactly(1, 2);
+    assertThat(standbys.get(ranked.get(1)).isFirst(WHOLE)).isTrue();
+
+    if (partnerFails) {
+      down.add(ranked.get(1));
+    }
+    assertThat(checkersAfter(partnerFails ? 1 : 6)).startsWith(0);
+    down.clear();
+    assertThat(checkersAfter(60)).containsExactly(0, 1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 1", "0, 1", "-1, 2"})
+  void aSplitIsCalledOffAndNotTriedAgainUnlessItsHeirsGain(long gapGrowth, int shares) {
+    overload((node, job) -> nowNanos + (job.equals(WHOLE) ? 0 : (1L << 40) + gapGrowth * nowNanos));
+    pass(20);
+    assertThat(run().spread().size()).isEqualTo(2);
+    pass(60);
+    assertThat(run().spread().size()).isEqualTo(shares);
+    pass(300);
+    assertThat(run().spread().size()).isEqualTo(shares);
+    assertThat(run().spread().cover()).containsExactly(Share.WHOLE);
   }
 
   @Test
@@ -175,7 +236,8 @@ class JobPlacementTest {
   @Test
   void aRunIsNotSplitOntoNodesWhoseMachinesAreFull() {
     overload((node, job) -> nowNanos);
-    cores = node -> 0;
+    // The others have over half as many cores as the racers, but use some themselves.
+    cores = node -> jobs(node).isEmpty() ? 1.2 : 2.2;
     assertThat(checkersAfter(60)).containsExactly(0, 1);
     assertThat(run().spread().size()).isOne();
 
@@ -373,8 +435,10 @@ class JobPlacementTest {
   @Test
   void aSplitIsEvenThoughTheOverloadHoldsUpAnotherRunOnItsThirdChecker() {
     join(1);
+    down.add(plan().racers(WHOLE).get(0));
+    pass(2);
+    down.clear();
     behind = (node, job) -> true;
-    cores = node -> plan().racers(WHOLE).contains(node) ? 2 : 4;
     lag = (node, job) -> plan().racers(WHOLE).contains(node) ? 2 : 1;
     assertThat(checkersAfter(60)).containsExactly(0, 1, 2);
     withAnotherRun.add(plan().ranking(WHOLE).get(2));

@@ -1,0 +1,76 @@
+package io.cutwatch.node.checking;
+
+import io.cutwatch.model.Holdup;
+import io.cutwatch.node.peers.Job;
+import io.cutwatch.node.peers.NodeHealth;
+import io.cutwatch.wire.Address;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
+
+/**
+ * Finds the racers that are behind for want of cores, and nodes to replace them. For one thread.
+ */
+final class SlowRacers {
+  /** A successor has the same work and a later start, so it needs so many times the cores. */
+  private static final double CORES_TO_OVERTAKE = 1.4;
+
+  /** Longer than a reading of the cores takes. */
+  private static final long PROBATION_NANOS = Duration.ofMillis(2_500).toNanos();
+
+  private Map<Job, Long> slowSinceNanos = new HashMap<>();
+  private Map<Job, Long> slowInThisRound = new HashMap<>();
+
+  /**
+   * Better racers for the job, once there have been such for a while.
+   *
+   * @param idle the nodes that could take it, the best first
+   */
+  Optional<List<Address>> successors(
+      Job job, Plan plan, HealthRound round, Supplier<List<Address>> idle, long nowNanos) {
+    List<Address> racers = new ArrayList<>(plan.racers(job));
+    List<Address> behind =
+        round.checkers(job, racers).entrySet().stream()
+            .filter(each -> lacksTime(each.getValue()))
+            .map(Map.Entry::getKey)
+            .sorted(Comparator.comparingDouble(node -> round.coresOf(node).available()))
+            .toList();
+    for (Address slow : behind) {
+      double leastCores = CORES_TO_OVERTAKE * round.coresOf(slow).available();
+      List<Address> partners = racers.stream().filter(node -> !node.equals(slow)).toList();
+      idle.get().stream()
+          .filter(node -> plan.nodes().mayJoin(node, partners) && !behind.contains(node))
+          .filter(node -> leastCores > 0 && round.coresFor(job, node) > leastCores)
+          .findFirst()
+          .ifPresent(node -> racers.set(racers.indexOf(slow), node));
+    }
+    if (racers.equals(plan.racers(job))) {
+      return Optional.empty();
+    }
+    long sinceNanos = slowSinceNanos.getOrDefault(job, nowNanos);
+    slowInThisRound.put(job, sinceNanos);
+    racers.sort(Comparator.comparing(behind::contains));
+    return nowNanos - sinceNanos >= PROBATION_NANOS ? Optional.of(racers) : Optional.empty();
+  }
+
+  private static boolean lacksTime(NodeHealth.Checking checking) {
+    Holdup holdup = checking.pace().holdup();
+    return checking.behind()
+        && checking.problem() == null
+        && (holdup == null || holdup.cause() != Holdup.Cause.HOST);
+  }
+
+  boolean suspects(Job job) {
+    return slowSinceNanos.containsKey(job);
+  }
+
+  void endRound() {
+    slowSinceNanos = slowInThisRound;
+    slowInThisRound = new HashMap<>();
+  }
+}
