@@ -347,7 +347,8 @@ final class TcpLink implements Link, EventLoop.User {
     if (before == State.CLOSED) {
       return;
     }
-    if (tls != null && before != State.WORKING) {
+    // A handshake that is merely given up says nothing: the other end may already expect cipher.
+    if (tls != null && (before == State.OPEN || cause instanceof SSLException)) {
       EventLoop.closeQuietly(tls::close);
     }
     if (socket != null) {

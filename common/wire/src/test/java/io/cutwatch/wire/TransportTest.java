@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cutwatch.model.BadInputException;
+import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.nio.file.Path;
@@ -83,6 +86,26 @@ class TransportTest {
       }
 
       assertThat(isAnswered(address, credential)).isTrue();
+    }
+  }
+
+  @Test
+  void aHandshakeThatIsGivenUpEndsWithNoAlertInTheClear() throws Exception {
+    try (var server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+        Transport client = new Transport("client", Credential.load(OURS))) {
+      var address = new Address(Address.LOOPBACK, server.getLocalPort());
+      Link link =
+          CompletableFuture.supplyAsync(
+                  () -> client.dial(address, new Undecided(first -> null)), client)
+              .join();
+      try (Socket caller = server.accept()) {
+        var in = new DataInputStream(caller.getInputStream());
+        in.skipNBytes(3); // The hello's type and version.
+        in.skipNBytes(in.readUnsignedShort());
+        client.execute(link::close);
+
+        assertThat(in.readAllBytes()).isEmpty();
+      }
     }
   }
 
