@@ -28,7 +28,7 @@ And a clock was trusted until somebody accused it. Testers, who were models, fou
 
 `RandomClockFaultsTest` plays kills, pauses, cuts, restarts of the nodes and steps of clocks against the real watches, timekeepers and ledger. It demands
 that no two shipped times of one moment are ordered, and that right clocks end in no breach. The simulation runs the shipper's checks too, with right clocks.
-That showed an old delay: a host's first pages of a run wait for a timekeeper, and so about half a second for each of the first stores that is silent. It is not mended.
+That showed an old delay: a host's first pages of a run wait for a timekeeper, and so about half a second for each of the first stores that is silent. It is [mended](bugs/first-pages-wait-for-each-timekeeper.md).
 
 **A wrong guess.** We first designed rounds in the ledger, in which every awaited clock must agree before a breach ends. It would have been a third state
 machine, and it missed a host that had never reported. Lengthening the breach when a host returns needs no state, since an absent host has shipped nothing.

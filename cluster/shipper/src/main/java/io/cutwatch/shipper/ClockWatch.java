@@ -40,10 +40,12 @@ final class ClockWatch {
   private static final int RELEASED_KEPT = 100;
 
   /**
-   * While too few answer, it dials one store more after each such wait. If all have fallen silent,
-   * it does so at each look, since pages will soon wait.
+   * While too few answer, it dials further stores together after each such wait. If all have fallen
+   * silent, it does so at each look, since pages will soon wait.
    */
   private static final long WIDEN_MILLIS = 500;
+
+  private static final int WIDENING = 6;
 
   final String host;
   final Clock clock;
@@ -275,7 +277,7 @@ final class ClockWatch {
       widenAtMillis = clock.millis() + WIDEN_MILLIS;
     } else if (clock.millis() >= widenAtMillis || (up == 0 && !links().isEmpty())) {
       widenAtMillis = clock.millis() + WIDEN_MILLIS;
-      dialled++;
+      dialled += WIDENING;
     }
     timekeepers.keep(wanted);
   }

@@ -242,6 +242,16 @@ class AbsentClocksTest extends ClockFixture {
     }
   }
 
+  @Test
+  void firstPagesWaitOnceForAllTheStoresThatArePaused() {
+    nodes.subList(0, 3).forEach(node -> node.paused = true);
+    Host host = new Host("one", 0).inRun();
+
+    pass(SECOND);
+
+    assertThat(host.mayShip()).isTrue();
+  }
+
   private void assertInBreach(long wallMicros) {
     assertThat(clocks().breaches()).anyMatch(breach -> breach.contains(wallMicros));
   }
