@@ -298,6 +298,7 @@ their file names.
 - [Time on an abandoned host was reported as an outage](false-outage-before-a-restart.md)
 - [A new share, or a checker that is behind, waits for another node once for each history](far-history-is-read-one-trip-at-a-time.md)
 - [The finish of a large run with absent processes ran the nodes out of heap](finish-of-large-run-kills-nodes.md)
+- [A host's first pages waited half a second for each silent store](first-pages-wait-for-each-timekeeper.md)
 - [Changes after close() vanished](flag-changes-after-close-vanish.md)
 - [One bad bit deleted the rest of a store's log](flipped-bit-deletes-the-rest-of-a-log.md)
 - [A subscriber skipped a restored cluster's new detections](follow-skips-detections-after-restore.md)
@@ -316,6 +317,7 @@ their file names.
 - [A run with a retention that fills the disks may never recover](full-disks-wedge-retention.md)
 - [Beside a full node, histories kept two copies](full-node-leaves-two-copies.md)
 - [A spool that fills before it is shipped loses history](full-spool-is-a-gap.md)
+- [A store that was full read no more until its next tick](full-store-waits-for-its-tick.md)
 - [Full stores waited for each other before they dropped moved copies](full-stores-wait-for-each-other.md)
 - [A full XFS disk crashed a program whose spool had been copied](full-xfs-after-copy-crashes-application.md)
 - [Spools that had filled an XFS disk were never shipped](full-xfs-spool-is-never-shipped.md)
@@ -330,6 +332,7 @@ their file names.
 - [A command whose checkers had failed wrote a green JUnit file](green-junit-after-failed-checkers.md)
 - [A founder's old disk elected itself](grown-founder-goes-on-alone.md)
 - [Tests of handovers failed on a busy machine](handover-tests-on-a-busy-machine.md)
+- [Stores warned of an AEAD fragment while shippers connected](handshake-given-up-in-the-clear.md)
 - [Matches of healthy hosts are given up after another host loses records](healthy-hosts-match-missed-after-host-lost.md)
 - [A node's heap grew to gigabytes while it read a backlog](heap-grows-in-a-backlog.md)
 - [A node's heap grows with every process that a run has had](heap-grows-with-ended-processes.md)

@@ -420,6 +420,9 @@ public final class Store {
 
   /** Starts a sync if one is needed, and stops or resumes reading from shippers. */
   void flush() {
+    if (catalog.unfiledBytes >= limits.maxUnfiledBytes()) {
+      files.step();
+    }
     if (!shippers.isGathering()) {
       log.flush();
     }

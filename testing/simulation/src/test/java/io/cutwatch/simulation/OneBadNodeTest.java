@@ -15,7 +15,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A fault that never ends, on one node: the others must carry on without waiting for it. */
 @Tag("slow")
@@ -25,9 +24,6 @@ class OneBadNodeTest {
 
   /** The shipper takes a moment to turn to the third store. */
   private static final long TURNING_MILLIS = 800;
-
-  /** Seeds whose logs hold 256 and 1,024 bytes. */
-  private static final List<Long> STALLED_BY_THEIR_LOGS = List.of(31L, 41L);
 
   static Stream<Named<BiConsumer<World, SimulatedNode>>> faults() {
     return Stream.of(
@@ -101,21 +97,9 @@ class OneBadNodeTest {
   @MethodSource("faults")
   void theWorldsTakeNoLongerAsTheyAreDrawn(BiConsumer<World, SimulatedNode> fault) {
     for (long seed = 0; seed < 45; seed++) {
-      if (new World(seed, PlantedBug.NONE).ledger.members().size() >= 3
-          && !STALLED_BY_THEIR_LOGS.contains(seed)) {
+      if (new World(seed, PlantedBug.NONE).ledger.members().size() >= 3) {
         assertNoLater(seed, fault, UnaryOperator.identity(), 0);
       }
-    }
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "a store whose log is full reads no more until its next tick",
-      withExceptions = AssertionError.class)
-  void aWorldWithATinyLogTakesNoLongerEither() {
-    for (long seed : STALLED_BY_THEIR_LOGS) {
-      faults()
-          .forEach(fault -> assertNoLater(seed, fault.getPayload(), UnaryOperator.identity(), 0));
     }
   }
 
