@@ -78,6 +78,7 @@ final class Catalog {
     }
     var run = new RunRecord(lastRunId + 1, name, command.nowMicros(), command.onlyTheseHosts());
     run.project = command.project();
+    run.delayBudgetMillis = command.delayBudgetMillis();
     run.retention = RetentionRecord.of(command);
     Long tolerance = command.clockToleranceMicros();
     if (tolerance != null) {

@@ -92,6 +92,7 @@ public sealed interface Command {
    * @param retainMillis null to trim no history
    * @param clockToleranceMicros null in logs before version 7, whose runs take clocks to agree
    * @param project only its registered hosts take part. Logs before version 7 lack it
+   * @param delayBudgetMillis null for the default
    */
   record StartRun(
       String run,
@@ -102,8 +103,32 @@ public sealed interface Command {
       boolean onlyTheseHosts,
       @Nullable Long retainMillis,
       @Nullable Long clockToleranceMicros,
-      @JsonSetter(nulls = Nulls.AS_EMPTY) String project)
+      @JsonSetter(nulls = Nulls.AS_EMPTY) String project,
+      @Nullable Integer delayBudgetMillis)
       implements Command {
+    public StartRun(
+        String run,
+        @Nullable List<String> roster,
+        List<String> hosts,
+        List<WatchSpec> watches,
+        long nowMicros,
+        boolean onlyTheseHosts,
+        @Nullable Long retainMillis,
+        @Nullable Long clockToleranceMicros,
+        String project) {
+      this(
+          run,
+          roster,
+          hosts,
+          watches,
+          nowMicros,
+          onlyTheseHosts,
+          retainMillis,
+          clockToleranceMicros,
+          project,
+          null);
+    }
+
     public StartRun(
         String run,
         @Nullable List<String> roster,

@@ -84,7 +84,8 @@ public final class DataPath {
               ledger.deliveringHosts(run.name()),
               run.facts().clocks().toleranceMicros(),
               run.rollCall().number(),
-              run.project()));
+              run.project(),
+              run.delayBudgetMillis()));
     }
     for (String run : ledger.deletedRuns()) {
       runs.add(new ClusterView.Run(run, RunState.DELETED, List.of()));

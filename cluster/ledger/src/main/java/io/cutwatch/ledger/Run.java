@@ -26,7 +26,8 @@ public record Run(
     long detections,
     Spread spread,
     @Nullable Retention retention,
-    RollCall rollCall) {
+    RollCall rollCall,
+    int delayBudgetMillis) {
   public Optional<RunWatch> findWatch(String watch) {
     return watches.stream().filter(candidate -> candidate.name().equals(watch)).findFirst();
   }

@@ -7,6 +7,7 @@ import io.cutwatch.model.BadInputException;
 import io.cutwatch.model.ClockAccount;
 import io.cutwatch.model.Clocks;
 import io.cutwatch.model.Conclusion;
+import io.cutwatch.model.DelayBudget;
 import io.cutwatch.model.Gap;
 import io.cutwatch.model.Projects;
 import io.cutwatch.model.RollCall;
@@ -48,6 +49,9 @@ final class RunRecord {
   private int largestDetectionBytes;
 
   @Nullable RetentionRecord retention;
+
+  /** Null for the default. */
+  @Nullable Integer delayBudgetMillis;
 
   /** Null in a run from before version 7. */
   @Nullable RunClocks clocks;
@@ -610,6 +614,7 @@ final class RunRecord {
         detections,
         spread(),
         retention == null ? null : retention.toRetention(),
-        rollCall());
+        rollCall(),
+        Objects.requireNonNullElse(delayBudgetMillis, DelayBudget.DEFAULT_MILLIS));
   }
 }

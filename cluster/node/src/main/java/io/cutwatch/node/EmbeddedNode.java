@@ -8,6 +8,7 @@ import io.cutwatch.ledger.Ledger;
 import io.cutwatch.ledger.LocalLedger;
 import io.cutwatch.ledger.Run;
 import io.cutwatch.model.BadInputException;
+import io.cutwatch.model.DelayBudget;
 import io.cutwatch.model.RunEnding;
 import io.cutwatch.model.RunFacts;
 import io.cutwatch.node.checking.CheckerHost;
@@ -34,7 +35,6 @@ import io.cutwatch.node.peers.Peers;
 import io.cutwatch.node.requests.LedgerChanges;
 import io.cutwatch.node.requests.LocalDebugger;
 import io.cutwatch.os.Daemons;
-import io.cutwatch.shipper.DelayBudget;
 import io.cutwatch.shipper.Shipper;
 import io.cutwatch.shipper.ShipperConfig;
 import io.cutwatch.store.StoreConfig;
@@ -111,7 +111,7 @@ public final class EmbeddedNode extends LocalDebugger {
           store.followLedger();
           EmbeddedNode node = assemble(resources, data, ledger, store, checkers, any -> true);
           var shipping = new ShipperConfig(HOST, spoolRoot, List.of(store.address()), null, run);
-          node.supervise(resources.add(Shipper.start(shipping.within(DelayBudget.LEAST))));
+          node.supervise(resources.add(Shipper.start(shipping)));
           return node;
         });
   }
@@ -235,7 +235,15 @@ public final class EmbeddedNode extends LocalDebugger {
     super.startRun(
         run,
         new RunStart(
-            start.roster(), hosts, start.watches(), true, null, 0, start.clockToleranceMicros()));
+            start.roster(),
+            hosts,
+            start.watches(),
+            true,
+            null,
+            0,
+            start.clockToleranceMicros(),
+            Objects.requireNonNullElse(
+                start.delayBudgetMillis(), (long) DelayBudget.LEAST_MILLIS)));
   }
 
   @Override

@@ -14,6 +14,7 @@ import io.cutwatch.api.Subscription;
 import io.cutwatch.api.Verdict;
 import io.cutwatch.api.WatchReport;
 import io.cutwatch.ledger.LocalLedger;
+import io.cutwatch.model.BadInputException;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.os.Directories;
 import io.cutwatch.probe.Probe;
@@ -25,6 +26,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -58,6 +60,19 @@ class EmbeddedNodeTest {
       assertThat(node.report("r", 0).watches())
           .extracting(WatchReport::verdict)
           .containsExactly(Verdict.DETECTED, Verdict.NEVER_HELD);
+    }
+  }
+
+  @Test
+  void aDelayBudgetOutOfRangeIsRefusedAndLeavesTheNameFree(@TempDir Path root) {
+    RunStart start = RunStart.watching(List.of(QUIET));
+    try (var node = EmbeddedNode.shipping(root.resolve("node"), root.resolve("spool"), "r")) {
+      assertThatThrownBy(() -> node.startRun("r", start.detectingWithin(Duration.ofSeconds(1))))
+          .isInstanceOf(BadInputException.class)
+          .hasMessage("a delay budget is from 20ms to 200ms, not 1000ms");
+
+      node.startRun("r", start.detectingWithin(Duration.ofMillis(200)));
+      assertThat(node.report("r", 0).watches()).hasSize(1);
     }
   }
 

@@ -85,13 +85,12 @@ public final class Dispatcher {
       String project,
       List<Address> stores,
       @Nullable String onlyRun,
-      DelayBudget budget,
       Environment world) {
     this.host = host;
     this.project = project;
     clock = world.clock();
     wake = world.wake();
-    timetable = new Timetable(clock, budget);
+    timetable = new Timetable(clock);
     spools = world.spools();
     spoolTrouble = new Warnings(clock);
     requests = new Requests(clock, Requests.Lane.CHANGES);
@@ -257,6 +256,7 @@ public final class Dispatcher {
     if (view != null) {
       registration.isRootIntact();
       intake.look(view, depth);
+      timetable.aimAt(intake.delayBudgetMillis());
     }
   }
 

@@ -129,7 +129,7 @@ final class RunDirectory {
     return known().state() == RunState.FINISHED;
   }
 
-  private ClusterView.Run known() {
+  ClusterView.Run known() {
     return Objects.requireNonNull(dispatcher.views.run(id.name()));
   }
 }

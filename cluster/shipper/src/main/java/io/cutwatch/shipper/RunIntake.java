@@ -1,5 +1,6 @@
 package io.cutwatch.shipper;
 
+import io.cutwatch.model.DelayBudget;
 import io.cutwatch.model.Projects;
 import io.cutwatch.shipper.Spools.Mark;
 import io.cutwatch.shipper.Spools.Owner;
@@ -71,6 +72,15 @@ final class RunIntake {
 
   @Nullable RunShipping run(String name) {
     return runs.get(name);
+  }
+
+  /** The least of the runs that have processes here. */
+  int delayBudgetMillis() {
+    return runs.values().stream()
+        .filter(run -> !run.isDone())
+        .mapToInt(run -> run.directory.known().delayBudgetMillis())
+        .min()
+        .orElse(DelayBudget.DEFAULT_MILLIS);
   }
 
   /** Why some spools are not shipped, or nothing. */

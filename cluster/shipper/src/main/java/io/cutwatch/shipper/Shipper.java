@@ -39,7 +39,6 @@ public final class Shipper implements AutoCloseable {
       List<Address> stores,
       @Nullable Credential credential,
       @Nullable String onlyRun,
-      DelayBudget budget,
       Spools spools,
       Runnable unlock) {
     this.unlock = unlock;
@@ -54,8 +53,7 @@ public final class Shipper implements AutoCloseable {
             new SecureRandom()::nextLong,
             WINDOW_BYTES,
             ENDED_KEPT);
-    dispatcher =
-        new Dispatcher(Projects.hostName(project, host), project, stores, onlyRun, budget, world);
+    dispatcher = new Dispatcher(Projects.hostName(project, host), project, stores, onlyRun, world);
     ticker.wake();
   }
 
@@ -69,7 +67,6 @@ public final class Shipper implements AutoCloseable {
         config.stores(),
         config.credential(),
         config.onlyRun(),
-        config.delayBudget(),
         new LocalSpools(root, Projects.hostName(config.project(), config.host())),
         root::unlock);
   }
@@ -98,14 +95,7 @@ public final class Shipper implements AutoCloseable {
       List<RecordedHistory> histories) {
     checkAddresses(stores, credential);
     return new Shipper(
-        host,
-        project,
-        stores,
-        credential,
-        run,
-        DelayBudget.LEAST,
-        new RecordedSpools(run, histories),
-        () -> {});
+        host, project, stores, credential, run, new RecordedSpools(run, histories), () -> {});
   }
 
   private static void checkAddresses(List<Address> stores, @Nullable Credential credential) {

@@ -22,18 +22,7 @@ public record ShipperConfig(
     Path spoolRoot,
     List<Address> stores,
     @Nullable Credential credential,
-    @Nullable String onlyRun,
-    DelayBudget delayBudget) {
-  public ShipperConfig(
-      String host,
-      String project,
-      Path spoolRoot,
-      List<Address> stores,
-      @Nullable Credential credential,
-      @Nullable String onlyRun) {
-    this(host, project, spoolRoot, stores, credential, onlyRun, DelayBudget.DEFAULT);
-  }
-
+    @Nullable String onlyRun) {
   public ShipperConfig(
       String host,
       Path spoolRoot,
@@ -41,9 +30,5 @@ public record ShipperConfig(
       @Nullable Credential credential,
       @Nullable String onlyRun) {
     this(host, Projects.NONE, spoolRoot, stores, credential, onlyRun);
-  }
-
-  public ShipperConfig within(DelayBudget budget) {
-    return new ShipperConfig(host, project, spoolRoot, stores, credential, onlyRun, budget);
   }
 }

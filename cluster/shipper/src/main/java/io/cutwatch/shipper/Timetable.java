@@ -1,6 +1,7 @@
 package io.cutwatch.shipper;
 
 import io.cutwatch.model.ClockOffset;
+import io.cutwatch.model.DelayBudget;
 import io.cutwatch.wire.Clock;
 import org.jspecify.annotations.Nullable;
 
@@ -20,15 +21,18 @@ final class Timetable {
   private static final long MOST_UPKEEP_MILLIS = 5_000;
 
   private final Clock clock;
-  private final long tickMillis;
+  private long tickMillis = DelayBudget.DEFAULT_MILLIS / 2;
   private long lagMicros;
   private long tickAtMillis;
   private long stirredAtMillis;
   private long upkeptAtMillis = -MOST_UPKEEP_MILLIS;
 
-  Timetable(Clock clock, DelayBudget budget) {
+  Timetable(Clock clock) {
     this.clock = clock;
-    tickMillis = budget.tickMillis();
+  }
+
+  void aimAt(int delayBudgetMillis) {
+    tickMillis = delayBudgetMillis / 2;
   }
 
   /** Goes by a timekeeper's clock. The error is half a round trip, which a page takes too. */

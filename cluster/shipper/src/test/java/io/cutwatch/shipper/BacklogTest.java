@@ -28,9 +28,7 @@ class BacklogTest {
   void allAreShippedAndListedInBatches(RunState state, @TempDir Path directory) throws Exception {
     var spools = new Backlog();
     try (TestCluster cluster = new TestCluster(directory, 1, null);
-        var shipper =
-            new Shipper(
-                "host", "", cluster.addresses, null, null, DelayBudget.DEFAULT, spools, () -> {})) {
+        var shipper = new Shipper("host", "", cluster.addresses, null, null, spools, () -> {})) {
       cluster.setRun(state);
 
       assertThat(shipper.retire(Duration.ofSeconds(60))).isTrue();

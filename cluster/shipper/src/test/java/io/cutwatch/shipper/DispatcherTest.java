@@ -2,6 +2,7 @@ package io.cutwatch.shipper;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutwatch.model.DelayBudget;
 import io.cutwatch.wire.Address;
 import io.cutwatch.wire.Clock;
 import io.cutwatch.wire.ClusterView;
@@ -73,7 +74,7 @@ class DispatcherTest implements Clock {
   private Dispatcher shipper;
   private long nowMillis;
   private int wakes;
-  private DelayBudget budget = DelayBudget.LEAST;
+  private int budget = DelayBudget.LEAST_MILLIS;
 
   @BeforeEach
   void connect() {
@@ -110,14 +111,11 @@ class DispatcherTest implements Clock {
             this, new RecordedSpools(RUN, histories), dialer, () -> wakes++, () -> 1, 16 << 20, 1);
     shipper =
         new Dispatcher(
-            "host",
-            "",
-            members.stream().map(ClusterView.Member::store).toList(),
-            RUN,
-            budget,
-            world);
+            "host", "", members.stream().map(ClusterView.Member::store).toList(), RUN, world);
     ticks(1);
-    var run = new ClusterView.Run(RUN, ClusterView.RunState.RUNNING, List.of());
+    var run =
+        new ClusterView.Run(
+            RUN, ClusterView.RunState.RUNNING, List.of(), 0, List.of(), 0, 0, "", budget);
     for (String name : STORES) {
       from(name, new Message.Welcome("cluster", name));
       from(name, new Message.View(new ClusterView("cluster", 1, members, List.of(run))));
@@ -224,7 +222,7 @@ class DispatcherTest implements Clock {
   }
 
   private void connectWithTheDefaultBudget() {
-    budget = DelayBudget.DEFAULT;
+    budget = DelayBudget.DEFAULT_MILLIS;
     startShipper(List.of(new RecordedHistory(4, "p", new byte[10_000], micros -> nowMillis)));
     ticks(1);
     links.values().forEach(link -> link.frames.clear());
@@ -232,7 +230,7 @@ class DispatcherTest implements Clock {
 
   @Test
   void aBacklogDoesNotWaitForTheNextTick() {
-    budget = DelayBudget.DEFAULT;
+    budget = DelayBudget.DEFAULT_MILLIS;
     startShipper(List.of(new RecordedHistory(4, "p", new byte[10 << 20])));
     long startMillis = nowMillis;
 

@@ -1,6 +1,7 @@
 package io.cutwatch.shipper;
 
 import io.cutwatch.model.Clocks;
+import io.cutwatch.model.DelayBudget;
 import io.cutwatch.model.RunFacts;
 import io.cutwatch.store.StoreConfig;
 import io.cutwatch.store.StoreServer;
@@ -132,7 +133,8 @@ final class TestCluster implements AutoCloseable {
                 hosts,
                 Clocks.DEFAULT_TOLERANCE_MICROS,
                 0,
-                ""));
+                "",
+                DelayBudget.DEFAULT_MILLIS));
     publish();
   }
 

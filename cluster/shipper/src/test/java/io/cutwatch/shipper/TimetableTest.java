@@ -9,7 +9,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class TimetableTest implements Clock {
-  private final Timetable timetable = new Timetable(this, DelayBudget.DEFAULT);
+  private final Timetable timetable = new Timetable(this);
   private long nowMillis;
 
   @Test

@@ -43,7 +43,8 @@ final class HostViews {
                   delivering,
                   run.clockToleranceMicros(),
                   run.rollCall(),
-                  project));
+                  project,
+                  run.delayBudgetMillis()));
     }
     List<HostId> hosts = registered.getOrDefault(host, List.of());
     return new ClusterView(

@@ -4,13 +4,11 @@ import io.cutwatch.cli.console.Terminal;
 import io.cutwatch.cli.options.HostOptions;
 import io.cutwatch.launch.ExitStatus;
 import io.cutwatch.os.Daemons;
-import io.cutwatch.shipper.DelayBudget;
 import io.cutwatch.shipper.Shipper;
 import io.cutwatch.shipper.ShipperConfig;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.Callable;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -39,20 +37,11 @@ final class ShipCommand implements Callable<Integer> {
           "After SIGTERM, how long to wait for processes to end and their history to be stored. Default: 25s.")
   Duration drain = Duration.ofSeconds(25);
 
-  @Option(
-      names = "--delay-budget",
-      paramLabel = "DURATION",
-      defaultValue = "${env:CUTWATCH_DELAY_BUDGET}",
-      description =
-          "How soon 99 detections in 100 should come, from 20ms to 200ms. Less takes more CPU. Default: CUTWATCH_DELAY_BUDGET, or 100ms.")
-  @Nullable Duration delayBudget;
-
   private volatile int status = ExitStatus.OK;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    DelayBudget budget = delayBudget == null ? DelayBudget.DEFAULT : DelayBudget.of(delayBudget);
-    ShipperConfig config = host.toShipperConfig().within(budget);
+    ShipperConfig config = host.toShipperConfig();
     try (Shipper shipper = Shipper.start(config)) {
       LastShipper.note(config);
       Lifetime.onSignal(() -> stop(shipper, config.host()));

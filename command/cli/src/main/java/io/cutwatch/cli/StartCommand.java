@@ -69,6 +69,14 @@ final class StartCommand implements Callable<Integer> {
   @Nullable Duration retention;
 
   @Option(
+      names = "--delay-budget",
+      paramLabel = "DURATION",
+      description =
+          "How soon 99 detections in 100 should come, from 20ms to 200ms. Less takes more CPU."
+              + " Default: 100ms.")
+  @Nullable Duration delayBudget;
+
+  @Option(
       names = "--only-these-hosts",
       description = "Wait for no host but those of --hosts. Run no process on another.")
   boolean onlyTheseHosts;
@@ -99,6 +107,7 @@ final class StartCommand implements Callable<Integer> {
                   roster, hosts.names, watches.stream().map(Watch::spec).toList(), onlyTheseHosts)
               .retaining(retention)
               .tolerating(clockTolerance.duration)
+              .detectingWithin(delayBudget)
               .withSpread(spread));
       mentionHostsAway(debugger);
     }

@@ -1,6 +1,7 @@
 package io.cutwatch.wire;
 
 import io.cutwatch.model.Clocks;
+import io.cutwatch.model.DelayBudget;
 import io.cutwatch.model.Projects;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -71,7 +72,8 @@ public record ClusterView(
       List<HostId> deliveringHosts,
       long clockToleranceMicros,
       long rollCall,
-      String project) {
+      String project,
+      int delayBudgetMillis) {
     /** The ledger keeps only the name of a deleted run. */
     public static final long UNKNOWN_START = 0;
 
@@ -88,7 +90,8 @@ public record ClusterView(
           List.of(),
           Clocks.DEFAULT_TOLERANCE_MICROS,
           0,
-          Projects.NONE);
+          Projects.NONE,
+          DelayBudget.DEFAULT_MILLIS);
     }
 
     /** Whether a later view can have this in its place, with no restore in between. */

@@ -1,5 +1,6 @@
 package io.cutwatch.wire;
 
+import io.cutwatch.model.DelayBudget;
 import io.cutwatch.model.RunFacts;
 import io.cutwatch.wire.ClusterView.RunState;
 import io.cutwatch.wire.Message.Pages.Handling;
@@ -184,7 +185,8 @@ public final class MessageReader {
         in.list(this::host),
         in.length(),
         in.length(),
-        in.text());
+        in.text(),
+        Math.max(DelayBudget.LEAST_MILLIS, in.upTo(DelayBudget.MOST_MILLIS)));
   }
 
   private HostId host() {

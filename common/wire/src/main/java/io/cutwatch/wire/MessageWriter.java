@@ -125,7 +125,7 @@ public final class MessageWriter {
     out.text(run.name()).number(run.state().ordinal());
     out.list(run.awaitedHosts(), this::host).signed(run.startedMicros());
     out.list(run.deliveringHosts(), this::host).number(run.clockToleranceMicros());
-    out.number(run.rollCall()).text(run.project());
+    out.number(run.rollCall()).text(run.project()).number(run.delayBudgetMillis());
   }
 
   private Encoder host(HostId host) {

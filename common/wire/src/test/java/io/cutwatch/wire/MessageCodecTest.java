@@ -61,7 +61,15 @@ class MessageCodecTest {
                       new ClusterView.Member("n1", new Address("[::1]", 7001), true, true, "east")),
                   List.of(
                       new ClusterView.Run(
-                          "a", RunState.FINISHED, List.of(HOST), 17, List.of(HOST), 5, 3, "pay")),
+                          "a",
+                          RunState.FINISHED,
+                          List.of(HOST),
+                          17,
+                          List.of(HOST),
+                          5,
+                          3,
+                          "pay",
+                          40)),
                   List.of(HOST))),
           new Message.Pages(List.of(new Stretch(STREAM, 3, 5, List.of(PAGE, PAGE))), NOW, 4),
           new Message.Positions(List.of(new Message.Position(STREAM, 10, 200))),

@@ -54,7 +54,7 @@ public final class DemoCommand implements Callable<Integer> {
       say("Leadership and locks change hands all the time. One handoff has a bug.");
       System.out.println();
       outcome =
-          new Trial(rig, WORKLOAD, new Setup(StampKind.DEFAULT, 1, 1, null, null, 1))
+          new Trial(rig, WORKLOAD, new Setup(StampKind.DEFAULT, 1, 1, null, null, null, 1))
               .run(new Narrator());
       showVerdicts(outcome);
     }

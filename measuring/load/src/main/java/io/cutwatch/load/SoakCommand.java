@@ -104,6 +104,12 @@ public final class SoakCommand implements Callable<Integer> {
   private @Nullable Integer clockToleranceMillis;
 
   @Option(
+      names = "--delay-budget",
+      paramLabel = "MILLISECONDS",
+      description = "As for start: how soon 99 detections in 100 should come.")
+  private @Nullable Integer delayBudgetMillis;
+
+  @Option(
       names = "--pause",
       paramLabel = "SECONDS",
       description = "Stop one watched process for this long, in the middle of the measured time.")
@@ -254,7 +260,14 @@ public final class SoakCommand implements Callable<Integer> {
     WorkloadOptions.requireWithin("--retain", retainSeconds, 0, Integer.MAX_VALUE);
     return new Soak.Plan(
         load,
-        new Setup(stamps, perJvm, spread, retention(), clockTolerance(), runs),
+        new Setup(
+            stamps,
+            perJvm,
+            spread,
+            retention(),
+            inMillis(clockToleranceMillis),
+            inMillis(delayBudgetMillis),
+            runs),
         pairs,
         alternateSeconds,
         faults == Faults.NODES,
@@ -315,8 +328,8 @@ public final class SoakCommand implements Callable<Integer> {
     System.err.println("soak: " + news);
   }
 
-  private @Nullable Duration clockTolerance() {
-    return clockToleranceMillis == null ? null : Duration.ofMillis(clockToleranceMillis);
+  private static @Nullable Duration inMillis(@Nullable Integer millis) {
+    return millis == null ? null : Duration.ofMillis(millis);
   }
 
   private @Nullable Duration retention() {

@@ -1,6 +1,8 @@
 package io.cutwatch.simulation;
 
 import io.cutwatch.ledger.Command;
+import io.cutwatch.model.DelayBudget;
+import io.cutwatch.model.Projects;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.oracle.Step;
 import io.cutwatch.properties.Judge;
@@ -60,7 +62,10 @@ final class Application {
             watches.subList(0, early),
             0,
             false,
-            world.retention.millis()));
+            world.retention.millis(),
+            null,
+            Projects.NONE,
+            world.random.nextBoolean() ? null : DelayBudget.LEAST_MILLIS));
     if (early < watches.size()) {
       command(
           world.random.nextLong(startMillis, lastWatchMillis + 1),

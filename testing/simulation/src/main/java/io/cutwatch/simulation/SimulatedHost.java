@@ -2,7 +2,6 @@ package io.cutwatch.simulation;
 
 import io.cutwatch.history.Provenance;
 import io.cutwatch.model.Projects;
-import io.cutwatch.shipper.DelayBudget;
 import io.cutwatch.shipper.Dispatcher;
 import io.cutwatch.shipper.OneRunSpools;
 import io.cutwatch.shipper.Ticker;
@@ -70,8 +69,7 @@ final class SimulatedHost extends OneRunSpools {
             Math.max(world.leastWindowBytes, 1_024 << world.random.nextInt(8)),
             world.random.nextInt(3));
     String onlyRun = run.equals(World.RUN) ? null : run;
-    DelayBudget budget = world.random.nextBoolean() ? DelayBudget.DEFAULT : DelayBudget.LEAST;
-    shipper = new Dispatcher(name, Projects.NONE, seeds, onlyRun, budget, environment);
+    shipper = new Dispatcher(name, Projects.NONE, seeds, onlyRun, environment);
     ticker.wake();
   }
 

@@ -32,6 +32,7 @@ import io.cutwatch.ledger.RunWatch;
 import io.cutwatch.model.Act;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.model.Clocks;
+import io.cutwatch.model.DelayBudget;
 import io.cutwatch.model.HistoryIds;
 import io.cutwatch.model.Projects;
 import io.cutwatch.model.Spread;
@@ -148,6 +149,7 @@ public class LocalDebugger implements Debugger {
     Inputs.checkRange("the spread", start.spread(), 0, Spread.MAX);
     List<String> roster = Inputs.roster(start.roster());
     List<WatchSpec> watches = Inputs.watches(start.watches());
+    Long budget = start.delayBudgetMillis();
     watchRequests.start(
         requestIds.get(),
         new Command.StartRun(
@@ -159,7 +161,8 @@ public class LocalDebugger implements Debugger {
             start.onlyTheseHosts(),
             start.retainMillis(),
             clockTolerance(start.clockToleranceMicros()),
-            project));
+            project,
+            budget == null ? null : DelayBudget.checked(budget)));
     if (start.spread() > 1) {
       Threads.await(ledger.submit(new Command.RaiseSpread(run, start.spread())), WRITE_PATIENCE);
     }

@@ -16,4 +16,5 @@ public record Setup(
     int spread,
     @Nullable Duration retention,
     @Nullable Duration clockTolerance,
+    @Nullable Duration delayBudget,
     int runs) {}

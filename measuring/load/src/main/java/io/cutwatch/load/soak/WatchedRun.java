@@ -70,6 +70,7 @@ final class WatchedRun implements AutoCloseable {
         new RunStart(roster, rig.shippers(), specs, true)
             .withSpread(setup.spread())
             .retaining(setup.retention())
+            .detectingWithin(setup.delayBudget())
             .tolerating(setup.clockTolerance()));
     Consumer<Reported> scoring = this::receive;
     live = debugger.follow(name, 0, scoring.andThen(listener));
