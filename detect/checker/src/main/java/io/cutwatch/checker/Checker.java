@@ -12,6 +12,7 @@ import io.cutwatch.checker.causality.ScannedPasts;
 import io.cutwatch.checker.explain.CutInquiry;
 import io.cutwatch.checker.explain.Inquiry;
 import io.cutwatch.checker.explain.MissInquiry;
+import io.cutwatch.checker.index.Recall;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Thresholds;
 import io.cutwatch.checker.index.Timeline;
@@ -61,6 +62,7 @@ public final class Checker {
   private final ScratchFile file;
   private final RunIndex run;
   private final List<ShardTask> shards = new ArrayList<>();
+  private final Recall recall = new Recall();
   private final Findings findings;
   private final Watches watches;
   private long memoryBytes;
@@ -114,7 +116,7 @@ public final class Checker {
         new RunIndex(
             bases.oldest(), resources.source(), scratch, 8 * sixteenth, resources.thresholds());
     var pasts = new ScannedPasts();
-    ofShards.forEach(pager -> shards.add(new ShardTask(run, pager, pasts)));
+    ofShards.forEach(pager -> shards.add(new ShardTask(run, pager, pasts, recall)));
     watches = new Watches(run, shards, bases, this.findings);
     watches.resize(4 * sixteenth);
   }
@@ -335,9 +337,9 @@ public final class Checker {
     watches.beforeTurns(nowNanos);
     shards.forEach(shard -> shard.setTime(nowNanos));
     if (reads) {
-      run.passes().encodeAhead(runner, beside -> runner.runShards(shards, beside));
+      run.passes().encodeAhead(runner, this::runShards);
     } else {
-      runner.runShards(shards, List.of());
+      runShards(List.of());
     }
     file.pagers().forEach(Pager::releaseSome);
     busy = shards.stream().anyMatch(ShardTask::isBusy);
@@ -345,6 +347,16 @@ public final class Checker {
       concludeWhatIsSettled();
     }
     return busy || run.hasBacklog();
+  }
+
+  private void runShards(List<Runnable> encoding) {
+    recall.reset(!encoding.isEmpty());
+    List<Runnable> beside = new ArrayList<>(encoding);
+    if (!encoding.isEmpty()) {
+      beside.add(recall);
+    }
+    runner.runShards(shards, beside);
+    recall.reset(false);
   }
 
   /** After a step has thrown: the names of the watches in whose work it did, if any. */

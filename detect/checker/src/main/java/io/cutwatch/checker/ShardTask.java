@@ -3,6 +3,7 @@ package io.cutwatch.checker;
 import io.cutwatch.checker.causality.Handoffs;
 import io.cutwatch.checker.causality.ScannedPasts;
 import io.cutwatch.checker.index.Effort;
+import io.cutwatch.checker.index.Recall;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.match.WatchChecker;
 import io.cutwatch.checker.match.elimination.Shard;
@@ -26,6 +27,11 @@ final class ShardTask implements Runnable {
 
   /** However many shares are busy, a step ends after so many full turns. */
   private static final int TURNS_PER_STEP = 3;
+
+  /** While every thread has work, a share that reading would wait for gets so many more. */
+  private static final int FURTHER_TURNS = 12;
+
+  private static final int IDLE_TURNS_PER_TURN = 16;
 
   /** Reading waits for a share that is so many records behind, for each stride of the run. */
   private static final long MAX_RECORDS_BEHIND = 250_000;
@@ -89,6 +95,7 @@ final class ShardTask implements Runnable {
   final Pager pager;
   final Effort effort;
   private final RunIndex run;
+  private final Recall recall;
   private final Handoffs handoffs;
   private final List<Turn> turns = new ArrayList<>();
 
@@ -112,11 +119,12 @@ final class ShardTask implements Runnable {
   private boolean holdsReading;
   private @Nullable WatchChecker inTurn;
 
-  ShardTask(RunIndex run, Pager pager, ScannedPasts pasts) {
+  ShardTask(RunIndex run, Pager pager, ScannedPasts pasts, Recall recall) {
     this.run = run;
+    this.recall = recall;
     this.pager = pager;
     turnEffort = run.thresholds().turnEffort();
-    effort = new Effort(pager, run.thresholds());
+    effort = new Effort(pager, run.thresholds(), recall);
     handoffs = new Handoffs(run, effort, pasts);
   }
 
@@ -160,12 +168,18 @@ final class ShardTask implements Runnable {
     // Those that keep up go first, however many others are costly.
     int left = level.size();
     int leftBehind = behind.size();
+    effort.heedRecall(true);
     for (; left > 0 && effort.total() < stop; left--) {
       take(level.remove());
     }
+    // One that was cut short again and again would lose its place in the pages.
+    effort.heedRecall(false);
     for (boolean room = true; leftBehind-- > 0 && room; room = effort.total() < stop) {
       take(behind.remove());
     }
+    effort.heedRecall(true);
+    takeFurtherTurns();
+    effort.heedRecall(false);
     // The idle turns of many shares may never all fit one step, and are no backlog.
     busy =
         (left > 0 && level.stream().limit(left).anyMatch(Turn::isDue))
@@ -179,6 +193,23 @@ final class ShardTask implements Runnable {
             && !run.watermark().hasLate()
             && Stream.concat(level.stream().limit(left), behind.stream())
                 .anyMatch(turn -> isWorthWaitingFor(turn, stride));
+  }
+
+  /** Otherwise such a share would fall behind, and then keep all threads waiting. */
+  private void takeFurtherTurns() {
+    long stop = effort.total() + FURTHER_TURNS * turnEffort;
+    var due = new ArrayDeque<>(behind);
+    while (!due.isEmpty() && recall.isAwaited() && effort.total() < stop) {
+      Turn turn = due.remove();
+      if (canKeepUp(turn) && behind.remove(turn)) {
+        long before = effort.total();
+        take(turn);
+        // One that has spent next to nothing is waiting for something.
+        if (IDLE_TURNS_PER_TURN * (effort.total() - before) > run.thresholds().turnEffort()) {
+          due.add(turn);
+        }
+      }
+    }
   }
 
   /** Wakes all shares if the run has changed for all, and otherwise those whose nap is over. */
@@ -223,18 +254,21 @@ final class ShardTask implements Runnable {
     }
   }
 
-  /**
-   * A share that falls out of the index's pages gets several times slower. But one that is slow
-   * anyway, in a flood, added late, or behind its scout, must not hold up the others.
-   */
+  /** A share that falls out of the index's pages gets several times slower. */
   private boolean isWorthWaitingFor(Turn turn, int stride) {
     long records = run.recordsRead() - turn.levelAtRecords;
+    return canKeepUp(turn)
+        && records + run.passes().recordsAhead() > MAX_RECORDS_BEHIND * stride
+        && records < 4 * MAX_RECORDS_BEHIND * stride;
+  }
+
+  /** One that is slow anyway, in a flood, added late, or behind its scout, must hold up nobody. */
+  private boolean canKeepUp(Turn turn) {
     return !turn.late
         && !turn.share.hasScout()
         && turn.matchesSinceLevel * FLOOD_EFFORT_PER_MATCH <= turn.effortSinceLevel
-        && records + run.passes().recordsAhead() > MAX_RECORDS_BEHIND * stride
-        && records < 4 * MAX_RECORDS_BEHIND * stride
-        && turn.effortSinceLevel < MAX_EFFORT_PER_RECORD * records;
+        && turn.effortSinceLevel
+            < MAX_EFFORT_PER_RECORD * (run.recordsRead() - turn.levelAtRecords);
   }
 
   /** Whether the turn of one of these ended by throwing. */

@@ -7,19 +7,28 @@ import java.util.function.LongSupplier;
 public final class Effort {
   private static final int PAGE_MISS = 300;
 
+  /** Any allowance lasts for this part of a usual turn, so that a {@link Recall} starves nobody. */
+  private static final int LOOKS_PER_TURN = 16;
+
   private final Pager pager;
+  private final Recall recall;
+  private final long betweenLooks;
   private final long pageMiss;
   private long spent;
   private long matches;
   private long limit;
+  private long nextLook;
+  private boolean heedsRecall;
 
   public Effort(Pager pager) {
-    this(pager, Thresholds.USUAL);
+    this(pager, Thresholds.USUAL, new Recall());
   }
 
   /** Even an idle turn may miss a few pages, so a short turn is charged less for them. */
-  public Effort(Pager pager, Thresholds thresholds) {
+  public Effort(Pager pager, Thresholds thresholds, Recall recall) {
     this.pager = pager;
+    this.recall = recall;
+    betweenLooks = 1 + thresholds.turnEffort() / LOOKS_PER_TURN;
     pageMiss = PAGE_MISS * thresholds.turnEffort() / Thresholds.USUAL.turnEffort();
   }
 
@@ -40,16 +49,25 @@ public final class Effort {
     return spent + pageMiss * pager.misses();
   }
 
+  /** Whether a {@link Recall} cuts the following allowances short. */
+  public void heedRecall(boolean heeds) {
+    heedsRecall = heeds;
+  }
+
   public void allow(long units) {
     limit = total() + units;
+    nextLook = total() + betweenLooks;
   }
 
   /** Gives the work an allowance of its own, however little is left of the turn. */
   public long apart(long units, LongSupplier work) {
     long turnLimit = limit;
+    long turnLook = nextLook;
     allow(units);
+    nextLook = Long.MAX_VALUE;
     long result = work.getAsLong();
     limit = turnLimit;
+    nextLook = turnLook;
     return result;
   }
 
@@ -58,7 +76,13 @@ public final class Effort {
     limit -= units;
   }
 
+  /** It changes only as effort is spent, so a recall is like a smaller allowance. */
   public boolean exhausted() {
-    return total() >= limit;
+    long total = total();
+    if (total >= nextLook) {
+      nextLook = total + betweenLooks;
+      limit = heedsRecall && recall.hasSounded() ? Math.min(limit, total) : limit;
+    }
+    return total >= limit;
   }
 }
