@@ -7,8 +7,6 @@ import io.cutwatch.checker.match.elimination.Shard;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
 import io.cutwatch.checker.scratch.Scratch;
-import java.util.Optional;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,28 +15,26 @@ import org.jspecify.annotations.Nullable;
  * histories and reports the matches that they cannot affect. It is dropped once the watch is level.
  */
 final class Scouting {
-  private record Scout(WatchChecker checker, Absentees absentees, Renewal renewal) {}
+  private record Scout(Matchers matchers, Absentees absentees, Renewal renewal) {}
 
   private final Shard shard;
-  private final Function<Shard, WatchChecker> blankCopy;
+  private final Matchers watch;
   private @Nullable Scout scout;
 
-  Scouting(Shard shard, Function<Shard, WatchChecker> blankCopy) {
-    this.shard = shard;
-    this.blankCopy = blankCopy;
+  Scouting(Matchers watch) {
+    this.watch = watch;
+    shard = watch.context.shard();
   }
 
   /** Call after the watch's own turn. Returns whether the scout has more to do at once. */
-  boolean step(WatchChecker watch, boolean working, long nowNanos, long allowedEffort) {
+  boolean step(boolean working, long nowNanos, long allowedEffort) {
     if (scout != null) {
       scout.absentees.review();
     }
     Watermark watermark = shard.run().watermark();
-    boolean held = watermark.hasLate() && shard.absentees() == null && watch.isHeld();
+    boolean held = watermark.hasLate() && watch.areHeld();
     if (scout != null
-        && (held
-            ? mustGiveWay(scout, watch, nowNanos)
-            : !working && !scout.absentees.areStillAway())) {
+        && (held ? mustGiveWay(scout, nowNanos) : !working && !scout.absentees.areStillAway())) {
       recall();
     }
     if (scout == null && held) {
@@ -52,15 +48,24 @@ final class Scouting {
       return false;
     }
     // It would take those others' changes out of order, at many times the cost.
-    boolean busy = !scout.absentees.crowdOthersOut() && scout.checker.step(nowNanos, allowedEffort);
+    boolean busy =
+        !scout.absentees.crowdOthersOut() && takeTurn(scout.matchers, nowNanos, allowedEffort);
     if (!busy) {
       scout.renewal.scoutIsLevel();
     }
     return busy;
   }
 
+  private static boolean takeTurn(Matchers scout, long nowNanos, long allowedEffort) {
+    if (scout.context.hasEnded()) {
+      scout.restartWoken();
+    }
+    scout.beginTurn();
+    return scout.step(nowNanos, allowedEffort);
+  }
+
   /** What has come since it set out may be in a match, or prove one that it passed over. */
-  private boolean mustGiveWay(Scout old, WatchChecker watch, long nowNanos) {
+  private boolean mustGiveWay(Scout old, long nowNanos) {
     // Copying the watch costs about an event for each history.
     int histories = shard.run().all().size();
     return old.absentees.haveChanged()
@@ -71,40 +76,48 @@ final class Scouting {
   private void send(Scratch scratch, Absentees absentees, Loader state) {
     var own =
         new Shard(shard.run(), scratch, shard.effort(), shard.handoffs(), shard.wake(), absentees);
-    scout = new Scout(blankCopy.apply(own), absentees, new Renewal());
-    scout.checker.load(state);
+    scout = new Scout(watch.blankScout(own), absentees, new Renewal());
+    scout.matchers.load(state);
   }
 
-  Optional<WatchChecker> scout() {
-    return Optional.ofNullable(scout).map(Scout::checker);
+  boolean hasScout() {
+    return scout != null;
   }
 
   /** Whether a scout has reported every match that the history read so far proves. */
   boolean isSettled() {
-    return scout != null && scout.checker.isSettled() && !scout.absentees.haveChanged();
+    return scout != null
+        && scout.matchers.haveSeenAll()
+        && scout.matchers.haveMatchedLatecomers()
+        && scout.matchers.areSettled()
+        && !scout.absentees.haveChanged();
   }
 
   void recall() {
-    scout().ifPresent(WatchChecker::close);
+    if (scout != null) {
+      scout.matchers.close();
+    }
     scout = null;
   }
 
   private void recallIfTrimmed() {
-    if (scout != null && !scout.checker.hasPassed(shard.run().base(), false)) {
+    if (scout != null && !scout.matchers.havePassed(shard.run().base(), false)) {
       recall();
     }
   }
 
   void rebase(Base base) {
     recallIfTrimmed();
-    scout().ifPresent(checker -> checker.rebase(base));
+    if (scout != null) {
+      scout.matchers.rebase(base);
+    }
   }
 
   void save(Saver out) {
     out.put(scout != null);
     if (scout != null) {
       scout.absentees.save(out);
-      scout.checker.save(out);
+      scout.matchers.save(out);
     }
   }
 

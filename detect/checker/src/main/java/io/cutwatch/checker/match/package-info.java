@@ -1,6 +1,6 @@
 /**
- * Finds the earliest matches of one watch. {@code WatchChecker} is the way in, and has a matcher
- * for each pattern of the watch.
+ * Finds the earliest matches of one watch. {@code WatchChecker} is the way in. Its {@code Matchers}
+ * have one for each pattern of the watch, of the kind that their {@code Role} says.
  *
  * <ul>
  *   <li>{@code pattern}: a condition in numbers, and its instances.
