@@ -3,6 +3,7 @@ package io.cutwatch.checker.match.fixed;
 import static java.util.Objects.requireNonNull;
 
 import io.cutwatch.checker.base.Base;
+import io.cutwatch.checker.index.FlagNames;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.index.Walk;
@@ -81,7 +82,16 @@ public final class FixedMatcher implements Matcher {
         !watch.owns(instance.idHigh()) || watch.isDetected(instance) || watch.wasDetected(instance);
     Stream.concat(pattern.interests().stream(), Stream.of(pattern.interestInSplits()))
         .filter(any -> !watch.hasEnded())
-        .forEach(each -> stopWaking.add(run.changes().wakeAt(each, watch.shard().wake())));
+        .forEach(each -> stopWaking.add(run.changes().wakeAt(each, () -> wakeFor(each.flag()))));
+  }
+
+  /** While a part has no interval, the other parts' flags can bring no match. */
+  private void wakeFor(int flag) {
+    if (flag == FlagNames.NONE
+        || !(starved instanceof StreamedIntervals part)
+        || part.hasFlag(flag)) {
+      watch.shard().wake().run();
+    }
   }
 
   @Override
@@ -121,9 +131,15 @@ public final class FixedMatcher implements Matcher {
     if (walking && !walk.mayReach(elimination.latestStart())) {
       return true;
     }
-    Intervals lacking = starvedAtOnce();
+    boolean rested = nowNanos - undecidedNanos >= Math.min(MAX_REST_NANOS, restNanos);
+    boolean hurry = run.facts().finished() || (run.watermark().isOverdue() && rested);
+    Intervals lacking = starvedAtOnce(hurry);
+    if (lacking == null && !hurry && skipAhead != null && skipAhead.lacksCauses()) {
+      outcome = Outcome.POSTPONED;
+      return false;
+    }
     keepUp.advance(lacking);
-    outcome = lacking != null && !keepUp.isDue() ? Outcome.STARVED : eliminate(nowNanos);
+    outcome = lacking != null && !keepUp.isDue() ? Outcome.STARVED : eliminate(nowNanos, hurry);
     if (watch.endedBefore(parts)) {
       done = true;
       return false;
@@ -184,24 +200,22 @@ public final class FixedMatcher implements Matcher {
   }
 
   /** Looks for a part with no interval, without going through them all. */
-  private @Nullable Intervals starvedAtOnce() {
+  private @Nullable Intervals starvedAtOnce(boolean hurry) {
     if (starved != null && (starved.findHead() || starved.isPaused())) {
       elimination.findHead(starved);
       starved = null;
     }
     if (starved == null && skipAhead != null) {
-      starved = skipAhead.run();
+      starved = skipAhead.run(hurry);
     }
     return starved;
   }
 
-  private Outcome eliminate(long nowNanos) {
+  private Outcome eliminate(long nowNanos, boolean hurry) {
     if (watch.shard().effort().exhausted()) {
       return Outcome.INTERRUPTED;
     }
     long effortBefore = watch.shard().effort().total();
-    boolean rested = nowNanos - undecidedNanos >= Math.min(MAX_REST_NANOS, restNanos);
-    boolean hurry = run.facts().finished() || (run.watermark().isOverdue() && rested);
     Outcome reached = elimination.resume(parts, keepUp.through(), hurry);
     if (reached == Outcome.UNDECIDED) {
       undecidedNanos = nowNanos;

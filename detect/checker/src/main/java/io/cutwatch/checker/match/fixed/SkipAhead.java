@@ -3,6 +3,8 @@ package io.cutwatch.checker.match.fixed;
 import io.cutwatch.checker.causality.Starts;
 import io.cutwatch.checker.index.Effort;
 import io.cutwatch.checker.index.PackedPoint;
+import io.cutwatch.checker.index.Timeline;
+import io.cutwatch.checker.index.Watermark;
 import io.cutwatch.checker.match.elimination.Elimination;
 import io.cutwatch.checker.match.elimination.Intervals;
 import io.cutwatch.checker.match.elimination.Shard;
@@ -32,6 +34,7 @@ final class SkipAhead {
   private final List<StreamedIntervals> parts;
   private final Elimination elimination;
   private final Effort effort;
+  private final Watermark watermark;
 
   /** By timeline: its part, and a time before which that part's head does not end. */
   private final StreamedIntervals[] partOn;
@@ -48,6 +51,7 @@ final class SkipAhead {
     this.parts = parts;
     this.elimination = elimination;
     effort = shard.effort();
+    watermark = shard.run().watermark();
     partOn = new StreamedIntervals[shard.run().all().size()];
     leastEnds = new long[partOn.length];
     Arrays.fill(leastEnds, Long.MAX_VALUE);
@@ -57,11 +61,14 @@ final class SkipAhead {
     }
   }
 
-  /** Returns a part with no interval left; or null if it gave up, or spent the allowed effort. */
-  @Nullable Intervals run() {
+  /**
+   * Returns a part with no interval left; or null if it gave up, spent the allowed effort or, in no
+   * hurry, {@link #lacksCauses}.
+   */
+  @Nullable Intervals run(boolean hurry) {
     Starts starts = elimination.starts();
     starved = null;
-    while (starved == null && !effort.exhausted()) {
+    while (starved == null && !effort.exhausted() && (hurry || !lacksCauses())) {
       if (starts.isCluttered()) {
         elimination.keepOnlyLatestStart(parts.size());
       }
@@ -81,6 +88,13 @@ final class SkipAhead {
       met.clear();
     }
     return starved;
+  }
+
+  /** Whether the latest start's causes are yet to be read. A search would go far, and in vain. */
+  boolean lacksCauses() {
+    Timeline latest = elimination.latestStarter();
+    return latest != null
+        && !watermark.isReadyButForLate(latest.number(), elimination.latestStart());
   }
 
   /** Others have searched the same cone, and it was not told whom they met. */

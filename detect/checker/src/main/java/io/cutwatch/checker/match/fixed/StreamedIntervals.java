@@ -127,6 +127,15 @@ public final class StreamedIntervals implements Intervals {
     number = watch.origin().startedInTrimmed(List.of(literals));
   }
 
+  boolean hasFlag(int flag) {
+    for (Literal literal : literals) {
+      if (literal.flag() == flag) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   boolean isFarBehind() {
     return cursor.isFarBehind();
   }
