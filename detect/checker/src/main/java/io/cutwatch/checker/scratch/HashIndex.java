@@ -2,6 +2,7 @@ package io.cutwatch.checker.scratch;
 
 import static io.cutwatch.checker.scratch.Scratch.NULL;
 
+import java.util.Arrays;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -59,14 +60,16 @@ public final class HashIndex {
     return value >= TOMBSTONE && value < removedBelow;
   }
 
-  /** Loads the first slot that {@link #find} would try. The result means nothing. */
-  long peekFirstSlot(long hash) {
-    return table == null ? 0 : table.touch(hash);
-  }
-
-  /** What {@link #find} most likely gives, or NULL. It reads no page from disk. */
-  long peek(long hash) {
-    return table == null ? NULL : table.peek(hash);
+  /**
+   * Replaces so many hashes by what {@link #find} most likely gives, or by NULL. It reads no page
+   * from disk. The other two arrays are for its own use.
+   */
+  void peekAll(long[] hashes, int count, long[] places, long[] words) {
+    if (table == null) {
+      Arrays.fill(hashes, 0, count, NULL);
+    } else {
+      table.peekAll(hashes, count, places, words);
+    }
   }
 
   public void add(long hash, long value) {

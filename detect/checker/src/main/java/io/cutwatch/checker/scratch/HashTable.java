@@ -3,6 +3,7 @@ package io.cutwatch.checker.scratch;
 import static io.cutwatch.checker.scratch.Scratch.NULL;
 
 import io.cutwatch.checker.scratch.Scratch.Arena;
+import java.util.Arrays;
 import java.util.function.LongPredicate;
 
 /**
@@ -27,6 +28,8 @@ final class HashTable {
 
   /** An inbox is emptied when a new entry would lie further from its home, at about 80% full. */
   private static final int MAX_INBOX_PROBES = 48;
+
+  private static final long UNDECIDED = -1;
 
   final int bits;
   final long address;
@@ -88,23 +91,53 @@ final class HashTable {
     return NULL;
   }
 
-  /** Loads the first words that {@link #peek} and {@link #add} would. The result means nothing. */
-  long touch(long hash) {
-    long slot = scratch.peek(address + 2 * home(hash));
-    return isLarge()
-        ? slot + scratch.peek(filterWord(hash)) + scratch.peek(inbox(hash) + 2 * homeInInbox(hash))
-        : slot;
+  /** As {@link HashIndex#peekAll}. It also loads what {@link #add} would write. */
+  void peekAll(long[] hashes, int count, long[] places, long[] words) {
+    if (isLarge()) {
+      peekInInboxes(hashes, count, places, words);
+    } else {
+      Arrays.fill(words, 0, count, UNDECIDED);
+    }
+    int undecided = 0;
+    for (int i = 0; i < count; i++) {
+      places[undecided] = address + 2 * home(hashes[i]);
+      undecided += words[i] == UNDECIDED ? 1 : 0;
+    }
+    scratch.gather(places, 0, places, undecided);
+    for (int i = 0; i < count; i++) {
+      hashes[i] =
+          words[i] == UNDECIDED ? peek(address, bits, home(hashes[i]), hashes[i]) : words[i];
+    }
   }
 
-  /** As {@link HashIndex#peek}. */
-  long peek(long hash) {
-    for (long slot = home(hash); ; slot++) {
-      long at = slotAt(address, bits, slot);
+  /** Leaves {@link #UNDECIDED} only the hashes that pass the filter, and are in no inbox. */
+  private void peekInInboxes(long[] hashes, int count, long[] places, long[] values) {
+    for (int i = 0; i < count; i++) {
+      places[i] = inbox(hashes[i]) + 2 * homeInInbox(hashes[i]);
+      values[i] = filterWord(hashes[i]);
+    }
+    scratch.gather(places, 0, places, count);
+    scratch.gather(values, 0, values, count);
+    for (int i = 0; i < count; i++) {
+      long hash = hashes[i];
+      if ((values[i] & filterBits(hash)) == filterBits(hash)) {
+        long value = peek(inbox(hash), PAGE_BITS, homeInInbox(hash), hash);
+        values[i] = value == NULL ? UNDECIDED : value;
+      } else {
+        values[i] = NULL;
+      }
+    }
+  }
+
+  private long peek(long slots, int slotBits, long home, long hash) {
+    for (long slot = home; slot < home + (1L << slotBits); slot++) {
+      long at = slotAt(slots, slotBits, slot);
       long value = scratch.peek(at + 1);
       if (value == NULL || (scratch.peek(at) == hash && !isRemoved.test(value))) {
         return value;
       }
     }
+    return NULL;
   }
 
   /** Returns whether that makes it fuller. A filter forgets nothing, so a large table always is. */

@@ -11,10 +11,9 @@ public final class Prefetch {
 
   private final Scratch scratch;
   private long[] addresses = new long[16];
+  private long[] places = new long[16];
+  private long[] words = new long[16];
   private int count;
-
-  @SuppressWarnings("UnusedVariable") // Written so that the compiler keeps the loads.
-  private long loaded;
 
   public Prefetch(Scratch scratch) {
     this.scratch = scratch;
@@ -27,15 +26,15 @@ public final class Prefetch {
   public void add(long address) {
     if (count == addresses.length) {
       addresses = Arrays.copyOf(addresses, 2 * count);
+      places = new long[2 * count];
+      words = new long[2 * count];
     }
     addresses[count++] = address;
   }
 
   /** Replaces each address by the one that is stored at this offset from it, or by NULL. */
   public void follow(int offset) {
-    for (int i = 0; i < count; i++) {
-      addresses[i] = scratch.peek(addresses[i] + offset);
-    }
+    scratch.gather(addresses, offset, addresses, count);
   }
 
   public int size() {
@@ -47,26 +46,14 @@ public final class Prefetch {
   }
 
   /** Loads so many words from each address. */
-  public void load(int words) {
-    long sum = 0;
-    for (int word = 0; word < words + LINE_WORDS - 1; word += LINE_WORDS) {
-      int last = Math.min(word, words - 1);
-      for (int i = 0; i < count; i++) {
-        sum += scratch.peek(addresses[i] + last);
-      }
+  public void load(int length) {
+    for (int word = 0; word < length + LINE_WORDS - 1; word += LINE_WORDS) {
+      scratch.gather(addresses, Math.min(word, length - 1), words, count);
     }
-    loaded = sum;
   }
 
   /** Takes what was added for hashes, and replaces each by its likely value, or by NULL. */
   public void lookUpIn(HashIndex index) {
-    long sum = 0;
-    for (int i = 0; i < count; i++) {
-      sum += index.peekFirstSlot(addresses[i]);
-    }
-    loaded = sum;
-    for (int i = 0; i < count; i++) {
-      addresses[i] = index.peek(addresses[i]);
-    }
+    index.peekAll(addresses, count, places, words);
   }
 }

@@ -87,6 +87,25 @@ public final class Scratch implements Allocator {
         : 0;
   }
 
+  /**
+   * As {@link #peek}, at this offset from each of so many addresses. The loads have a loop of their
+   * own, so short that dozens of cache misses overlap.
+   */
+  void gather(long[] addresses, int offset, long[] into, int count) {
+    long[] known = places;
+    for (int i = 0; i < count; i++) {
+      long address = addresses[i] + offset;
+      long entry = known[pageOf(address) & (known.length - 1)];
+      boolean inUse = entry >>> Integer.SIZE == address >>> PAGE_SHIFT && entry != NO_PLACE;
+      into[i] = inUse ? ((int) entry & -PAGE_WORDS) | (address & (PAGE_WORDS - 1)) : -1;
+    }
+    long[][] slabs = cache.slabs;
+    for (int i = 0; i < count; i++) {
+      int place = (int) into[i];
+      into[i] = place < 0 ? 0 : slabs[place >>> SLAB_SHIFT][place & (SLAB_WORDS - 1)];
+    }
+  }
+
   public void set(long address, long value) {
     int page = pageOf(address);
     long entry = places[page & (places.length - 1)];
