@@ -66,6 +66,7 @@ snapshots and the transfer of a snapshot. The last column names any later decisi
 | | [host-facts](host-facts.md) | a clock is trusted only while readings cover it, and how they could travel with its records | |
 | | [explaining](explaining.md) | explanations come from the checker's index | |
 | | [slabs](slabs.md) | the index laid out by step: what it gained, and what it cost searches | [one-log](one-log.md) |
+| | [what-matching-costs](what-matching-costs.md) | where the fleet's matching goes, and what took a part of it away | |
 | | [one-log](one-log.md) | history is encoded once into pages, and the checker only transposes them | |
 | | [scouts](scouts.md) | staying on time while a host is late, and catching up in one pass | |
 | | [many-watches](many-watches.md) | a thousand watches: sleeping, and shared matchers | |

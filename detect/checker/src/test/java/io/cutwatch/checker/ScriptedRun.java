@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.checker.base.Base;
 import io.cutwatch.checker.explain.Inquiry;
+import io.cutwatch.checker.index.Thresholds;
 import io.cutwatch.model.Clocks;
 import io.cutwatch.model.Conclusion;
 import io.cutwatch.model.Detection;
@@ -47,7 +48,11 @@ final class ScriptedRun implements Findings {
   }
 
   ScriptedRun(long memoryBytes, TaskRunner runner, String... conditions) {
-    var resources = new Checker.Resources(this::read, scratch, memoryBytes, runner);
+    this(memoryBytes, runner, Thresholds.USUAL, conditions);
+  }
+
+  ScriptedRun(long memoryBytes, TaskRunner runner, Thresholds thresholds, String... conditions) {
+    var resources = new Checker.Resources(this::read, scratch, memoryBytes, runner, thresholds);
     checker = Checker.at(Base.START, resources, this);
     for (String condition : conditions) {
       checker.addWatch(new WatchSpec(condition, condition, null));

@@ -2,6 +2,8 @@ package io.cutwatch.checker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutwatch.checker.index.Shortcuts;
+import io.cutwatch.checker.index.Thresholds;
 import io.cutwatch.model.Clocks;
 import io.cutwatch.probe.scripted.ScriptedProbe;
 import java.util.List;
@@ -17,6 +19,7 @@ class TokensEffortTest {
   private static final int ROUND = 200;
   private static final String FENCE = "writing[$k,$x]@$a AND wrote[$k,$y]@$b AND $x < $y";
   private static final String LOCK = "lock[$k]@$a AND lock[$k]@$b";
+  private static final Shortcuts NO_RELAYS = Shortcuts.USUAL.withoutRelays();
 
   enum Story {
     STAMPED,
@@ -56,8 +59,10 @@ class TokensEffortTest {
         "sending[$x]@$a AND sent[$y]@$b AND $x < $y; STAMPED; 3",
       })
   void aChangeCostsAtMostHalfAsMuchAgainAsOneOfALock(String condition, Story story, int changes) {
-    assertThat(effort(condition, story, WRITES, 0) / changes)
-        .isLessThan(1.5 * effort(LOCK, Story.STAMPED, WRITES, 0) / 2);
+    // The measure is a lock that takes a search for each holder. A relay makes that far cheaper.
+    double bound = 1.5 * effort(LOCK, Story.STAMPED, WRITES, 0, NO_RELAYS) / 2;
+    assertThat(effort(condition, story, WRITES, 0, NO_RELAYS) / changes).isLessThan(bound);
+    assertThat(effort(condition, story, WRITES, 0) / changes).isLessThan(bound);
   }
 
   @Test
@@ -74,7 +79,13 @@ class TokensEffortTest {
   }
 
   private static double effort(String condition, Story story, int writes, int detections) {
-    var run = new ScriptedRun(64 << 20, condition);
+    return effort(condition, story, writes, detections, Shortcuts.USUAL);
+  }
+
+  private static double effort(
+      String condition, Story story, int writes, int detections, Shortcuts shortcuts) {
+    var run =
+        new ScriptedRun(64 << 20, TaskRunner.INLINE, Thresholds.USUAL.with(shortcuts), condition);
     var service = new Service(run, story);
     for (int token = 1; token <= writes; token++) {
       service.write(token);

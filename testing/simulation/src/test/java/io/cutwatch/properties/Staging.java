@@ -51,7 +51,8 @@ record Staging(
         vary(random, usual.turnsToShare()),
         vary(random, usual.crowd()),
         vary(random, usual.visitsToSort()),
-        vary(random, usual.effortToYield()));
+        vary(random, usual.effortToYield()),
+        vary(random, usual.questionsPerRelay()));
   }
 
   private static int vary(Random random, int usual) {

@@ -23,9 +23,6 @@ public final class Absentees {
 
   private static final int LATEST_RECEIVES = 16;
 
-  /** With fewer absentees among the histories, a look at the latest receives seldom pays. */
-  private static final int MANY_ONE_IN = 8;
-
   /** As for a turn of a {@link BidirectionalSearch}. */
   private static final int READ_EFFORT = 30;
 
@@ -47,7 +44,6 @@ public final class Absentees {
 
   private long reviewedVersion = -1;
   private boolean changed;
-  private boolean areMany;
   private boolean othersAreLate;
   private long found;
 
@@ -80,7 +76,6 @@ public final class Absentees {
         .filter(run.watermark()::mayCome)
         .forEach(absent::set);
     othersAreLate = run.watermark().late().anyMatch(each -> !absent.get(each));
-    areMany = MANY_ONE_IN * absent.cardinality() >= run.all().size();
   }
 
   public boolean includes(Timeline history) {
@@ -132,13 +127,13 @@ public final class Absentees {
     if (end >= start || !frontier.isDirect(timeline)) {
       return false;
     }
-    if (exposureOf(timeline, start) > end || handoffs.isKnown(timeline, start, holder, end)) {
+    if (exposureOf(timeline, start) > end
+        || handoffs.isKnown(timeline, start, holder, end)
+        || handoffs.isRelayed(timeline, start, holder, end)) {
       return true;
     }
     found = 0;
-    if (areMany) {
-      noteLatestReceives(timeline, end, start);
-    }
+    noteLatestReceives(timeline, end, start);
     boolean follows =
         found <= end
             && (handoffs.plainlyFollows(run.numbered(timeline), start, run.numbered(holder), end)

@@ -6,6 +6,7 @@ import io.cutwatch.checker.index.Effort;
 import io.cutwatch.checker.index.Frontier;
 import io.cutwatch.checker.index.Landmarks;
 import io.cutwatch.checker.index.PackedPoint;
+import io.cutwatch.checker.index.Relays;
 import io.cutwatch.checker.index.RowPrefetch;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
@@ -30,6 +31,7 @@ public final class Handoffs {
   private final PromptSearch prompt;
   private final BidirectionalSearch search;
   private final Cones cones;
+  private final Relays relays;
   private final RowPrefetch prefetch;
   private final ClockEntries clockEntries;
 
@@ -48,6 +50,7 @@ public final class Handoffs {
     this.run = run;
     landmarks = run.landmarks();
     cones = new Cones(run, effort, patience, pasts);
+    relays = new Relays(run, effort);
     prefetch = new RowPrefetch(run);
   }
 
@@ -111,7 +114,8 @@ public final class Handoffs {
       return true;
     }
     boolean direct = run.frontier().isDirect(from);
-    long found = direct ? search.find(from, time, target, least, turns) : GAVE_UP;
+    long found = direct ? relays.find(from, time, target, least) : GAVE_UP;
+    found = direct && found == GAVE_UP ? search.find(from, time, target, least, turns) : found;
     if (found == GAVE_UP && (turns > QUICK_TURNS || !direct)) {
       long before = effort.total();
       found = searchCone(run.numbered(from), time, run.numbered(target), least);
@@ -166,6 +170,11 @@ public final class Handoffs {
         || landmarks.show(from, time, target, least)
         || run.revisit().landmarksShow(from, time, target, least)
         || wasShown(from, time, target, least);
+  }
+
+  /** Whether one of the {@link Relays} shows it, for a point with direct stamps. */
+  boolean isRelayed(int from, long time, int target, long least) {
+    return relays.find(from, time, target, least) > 0;
   }
 
   private boolean wasShown(int from, long time, int target, long least) {

@@ -87,6 +87,19 @@ final class ReceiveRow {
     return (int) header >>> COUNT_SHIFT & MAX_COUNT;
   }
 
+  /** For a receiver's row, which is in order: how many entries it has up to this time. */
+  int countBy(long time) {
+    if (latestTime() <= time) {
+      return count();
+    }
+    // By signs, since each branch would go both ways at random.
+    int last = -1;
+    for (int left = count() + 1; left > 1; left -= left / 2) {
+      last += left / 2 & (int) ((time(entry(last + left / 2)) - time - 1) >> (Long.SIZE - 1));
+    }
+    return last + 1;
+  }
+
   private int width() {
     return (tail & (Long.SIZE - 1)) + 1;
   }

@@ -11,7 +11,6 @@ import java.util.Arrays;
  */
 public final class Receives {
   private static final int TOUCHED_ROWS = 16;
-  private static final int SIGN = Long.SIZE - 1;
 
   /** So many of a row cost hardly more than one. */
   private static final int LEAST_COPIED = 16;
@@ -108,15 +107,7 @@ public final class Receives {
   /** Copies what is wanted of a row. Returns the time of the latest that it left out, or 0. */
   private long copy(PageRing ring, long place, long through, int wanted) {
     var row = new ReceiveRow(ring.frame(place), PageRing.offset(place));
-    int count = row.count();
-    if (row.latestTime() > through) {
-      // By signs, since each branch would go both ways at random.
-      count = -1;
-      for (int left = row.count() + 1; left > 1; left -= left / 2) {
-        count += left / 2 & (int) ((row.time(row.entry(count + left / 2)) - through - 1) >> SIGN);
-      }
-      count++;
-    }
+    int count = row.countBy(through);
     int left = Math.max(0, count - Math.max(LEAST_COPIED, wanted - size));
     long[] to = roomFor(size + count);
     int next = 2 * size;

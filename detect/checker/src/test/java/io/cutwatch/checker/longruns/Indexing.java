@@ -51,7 +51,12 @@ final class Indexing {
     thresholds =
         Thresholds.USUAL.with(
             new Shortcuts(
-                pick(choices, 0, 0, 3, OFF), pick(choices, 1, 16, 512, OFF), OFF, OFF, OFF));
+                pick(choices, 0, 0, 3, OFF),
+                pick(choices, 1, 16, 512, OFF),
+                OFF,
+                OFF,
+                OFF,
+                pick(choices, 0, 16, OFF)));
     int ticks = pick(random, 3, LOOKS, LOOKS, 4_000);
     ticksPerLook = Math.max(1, ticks / LOOKS);
     traffic = new Traffic(seed, Seeds.kind(seed), pick(random, 4, 20, 100), 40_000, ticks, gaps);

@@ -14,6 +14,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Bounds on the counted work for keys that have many holders, as in {@link EffortTest}. */
 class SharedHoldsEffortTest {
@@ -87,6 +88,38 @@ class SharedHoldsEffortTest {
       holders.add(grant("permit", 0, holders));
     }
     assertThat(effortToCheck() / 3_000).isLessThan(400);
+  }
+
+  /** Clients' clocks differ, so their holds are not taken in the order of the server's grants. */
+  @ParameterizedTest
+  @ValueSource(ints = {10, 45})
+  void permitsThatAreGrantedInBatchesCostAFewQuestionsEach(int permits) {
+    checking.watch("AT LEAST " + (permits + 1) + " permit[$k]@*");
+    byte[] key = "0".getBytes(UTF_8);
+    List<Actor> free = new ArrayList<>(relay.actors.subList(1, 2 * permits));
+    List<Actor> holders = new ArrayList<>();
+    for (int hold = 0; hold < 3_000; hold++) {
+      for (int due = holders.size() == permits ? 1 + random.nextInt(permits) : 0; due > 0; due--) {
+        Actor holder = holders.remove(random.nextInt(holders.size()));
+        release(holder, "permit", 0);
+        free.add(holder);
+      }
+      Actor next = free.remove(random.nextInt(free.size()));
+      next.accept(server.stamp());
+      for (int tick = random.nextInt(4) == 0 ? 2 * random.nextInt(100) : 0; tick > 0; tick--) {
+        next.set("busy", key, tick % 2 == 0, null);
+      }
+      next.set("permit", key, true, null);
+      holders.add(next);
+      if (random.nextBoolean()) {
+        Actor holder = holders.remove(random.nextInt(holders.size()));
+        release(holder, "permit", 0);
+        free.add(holder);
+      }
+    }
+
+    assertThat(effortToCheck() / 3_000).isLessThan(200);
+    assertThat(checking.detections).isEmpty();
   }
 
   /** A newcomer may have heard by chance of the end of another permit than its own. */

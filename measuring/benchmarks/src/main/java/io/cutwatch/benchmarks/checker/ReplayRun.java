@@ -36,6 +36,9 @@ import org.agrona.collections.Long2LongHashMap;
  * names of the watches to check.
  */
 public final class ReplayRun implements Findings {
+  /** Shippers tick together, so the pages of a tick come within about this time. */
+  private static final double SPREAD_MICROS = 10_000;
+
   private final Recording recording;
   private final Pattern watches;
   private final List<ByteBuffer> histories = new ArrayList<>();
@@ -140,13 +143,14 @@ public final class ReplayRun implements Findings {
 
   private void playTick(Checker checker, Pace pace, int[] before, int[] after, int shipment) {
     long nanosBefore = stepNanos;
+    double spread = Math.min(1, SPREAD_MICROS / recording.shipmentMicros());
     for (int batch = 0; batch < pace.batches(); batch++) {
       List<Pieces> pages = new ArrayList<>();
       for (int host = batch; host < pace.hosts(); host += pace.batches()) {
         pages.add(page(before, after, host, pace.hosts()));
       }
       work(
-          checker, () -> pages.forEach(checker::offer), shipment + (double) batch / pace.batches());
+          checker, () -> pages.forEach(checker::offer), shipment + spread * batch / pace.batches());
     }
     // The first half has the compiler's work in it.
     if (2 * shipment > recording.lengths().size()) {

@@ -10,6 +10,7 @@ import static io.cutwatch.checker.match.keys.FreeEnds.OF_BOUND;
 import static io.cutwatch.checker.match.keys.FreeEnds.OF_ENDED;
 import static io.cutwatch.checker.match.keys.FreeEnds.OF_EXPIRED;
 import static io.cutwatch.checker.match.keys.FreeEnds.PREDECESSOR;
+import static io.cutwatch.checker.match.keys.FreeEnds.RELAYED;
 import static io.cutwatch.checker.match.keys.FreeEnds.START;
 
 import io.cutwatch.checker.causality.Cone;
@@ -17,6 +18,7 @@ import io.cutwatch.checker.causality.Handoffs;
 import io.cutwatch.checker.index.Effort;
 import io.cutwatch.checker.index.PackedPoint;
 import io.cutwatch.checker.index.Receives;
+import io.cutwatch.checker.index.Relays;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Thresholds;
 import io.cutwatch.checker.match.elimination.WallLimits;
@@ -82,6 +84,7 @@ public final class ChainCover {
   private final RecentLinks links;
   private final OpenHolds open;
   private final Receives receives;
+  private final Relays relays;
   private final BitSet visited = new BitSet();
 
   // Of the present newcomer.
@@ -112,6 +115,7 @@ public final class ChainCover {
     thresholds = run.thresholds();
     limits = watch.limits();
     receives = new Receives(run);
+    relays = new Relays(run, effort);
     free = new FreeEnds(watch.shard().scratch(), space);
     links = new RecentLinks(watch.shard().scratch(), thresholds.cap(MAX_LINKS));
   }
@@ -260,6 +264,13 @@ public final class ChainCover {
       oldest = oldest == NONE || time(end) < time(free.get(oldest, END)) ? hold : oldest;
     }
     int found = free.size() > 1 ? promptEnd() : NONE;
+    if (found == NONE && free.size() > 1 && relays.isWorthATry()) {
+      found = lastRelayedEnd(oldest);
+      if (found == NONE && relays.areTheRule() && chains() < count) {
+        // The other ends are still on their way, and each would be a costly no.
+        return own;
+      }
+    }
     found = found == NONE && free.size() > FEW_ENDS ? lookBack(oldest) : found;
     found = found == NONE ? own : found;
     if (found != NONE || oldest == NONE || asks(newcomer.point(), free.get(oldest, END))) {
@@ -275,6 +286,41 @@ public final class ChainCover {
   }
 
   /**
+   * Of the ends that the newcomer's last sender had heard of, the one that it heard last. If that
+   * sender gives out all the holds, no link made so need ever be moved: see
+   * journal/what-matching-costs.md.
+   */
+  private int lastRelayedEnd(int oldest) {
+    long grant = lastHeardBy(newcomer.point(), time(free.get(oldest, END)));
+    int last = NONE;
+    long lastHeard = 0;
+    for (int hold = 0; grant != 0 && hold < free.size(); hold++) {
+      long heard = heardBy(grant, hold);
+      if (heard > lastHeard && heard <= time(grant)) {
+        last = hold;
+        lastHeard = heard;
+      }
+    }
+    relays.scored(lastHeard);
+    return last;
+  }
+
+  /** The time at which the grant's sender heard of a free end, or 0. */
+  private long heardBy(long grant, int hold) {
+    int relay = timeline(grant);
+    long known = free.get(hold, RELAYED);
+    if (known != 0 && timeline(known) == relay) {
+      return time(known);
+    }
+    long end = free.get(hold, END);
+    long heard = timeline(end) == relay ? time(end) : relays.heardAt(end, relay, time(grant));
+    if (heard != 0) {
+      free.set(hold, RELAYED, PackedPoint.of(relay, heard));
+    }
+    return heard;
+  }
+
+  /**
    * Guesses whose place the newcomer really took, and asks about that end. A release is mostly sent
    * at once, and so is what it brings about. Any other end that it has heard of is another's due.
    */
@@ -284,19 +330,23 @@ public final class ChainCover {
       effort.spend(HOP_EFFORT);
       int hold = hop == 0 ? NONE : lastEndBy(point);
       long since = hold == NONE ? 0 : time(free.get(hold, END));
-      boolean readable =
-          time(point) > since
-              && time(point) <= run.numbered(timeline(point)).known()
-              && !isBelowFloor(point);
-      if (readable) {
-        receives.read(timeline(point), since, time(point), 1);
-      }
-      if (!readable || receives.size() == 0 || receives.time(0) <= since) {
+      point = lastHeardBy(point, since);
+      if (point == 0) {
         return hold != NONE && asks(newcomer.point(), free.get(hold, END)) ? hold : NONE;
       }
-      point = receives.heard(0);
     }
     return NONE;
+  }
+
+  /** The sender's point in the last receive before this one, if that came after a time; or 0. */
+  private long lastHeardBy(long point, long since) {
+    if (time(point) <= since
+        || time(point) > run.frontier().known(timeline(point))
+        || isBelowFloor(point)) {
+      return 0;
+    }
+    receives.read(timeline(point), since, time(point), 1);
+    return receives.size() == 0 || receives.time(0) <= since ? 0 : receives.heard(0);
   }
 
   private int lastEndBy(long point) {

@@ -36,7 +36,10 @@ final class FreeEnds {
   /** See {@link ChainCover#predecessor}. If that is not known, it is the hold's own end. */
   static final int PREDECESSOR = 3;
 
-  private static final int HOLD_WORDS = 4;
+  /** The point at which some relay heard of the end, or 0. */
+  static final int RELAYED = 4;
+
+  private static final int HOLD_WORDS = 5;
   static final int WORDS = FIRST + HOLD_WORDS;
 
   private final Scratch scratch;
@@ -106,6 +109,7 @@ final class FreeEnds {
     set(size - 1, END, end);
     set(size - 1, DEADLINE, deadline);
     set(size - 1, PREDECESSOR, predecessor);
+    set(size - 1, RELAYED, 0);
   }
 
   /** The last one takes its place. */
