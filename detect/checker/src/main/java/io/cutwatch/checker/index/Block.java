@@ -49,16 +49,14 @@ final class Block {
   /** For the cache. Threads race to set it, which can only spare the wrong block. */
   boolean used;
 
-  Block(Blocks owner, Extent extent, byte[] stored, IndexedRecords records) {
+  Block(Blocks owner, Extent extent, byte[] stored, IndexedRecords records, PageEncoder encoder) {
     this.owner = owner;
     this.extent = extent;
     rows = new Rows(records.number());
     rows.makeRoom(1);
     rows.startAfter(0, extent.time(), extent.time(), extent.position(), extent.wall());
-    var encoder = new PageEncoder(null, this::add);
-    if (records.declared.isShelved()) {
-      encoder.usePeers(records.summaries().shelvedPeers());
-    }
+    encoder.sink = this::add;
+    encoder.usePeers(records.declared.isShelved() ? records.summaries().shelvedPeers() : null);
     encoder.encode(records.rewound(extent), stored, 0, stored.length, 0, Long.MAX_VALUE);
     encoder.finish();
     bytes += rows.receives.bytes() + rows.events.lists.bytes();

@@ -16,6 +16,10 @@ final class BlockCache {
 
   private final Map<Place, Block> blocks = new HashMap<>();
   private final ArrayDeque<Block> oldestFirst = new ArrayDeque<>();
+
+  /** An encoder's buffers are several times the size of a block. */
+  private final ArrayDeque<PageEncoder> encoders = new ArrayDeque<>(0);
+
   private long limitBytes;
   private long bytesLeft;
   private long decodedBytes;
@@ -39,8 +43,16 @@ final class BlockCache {
     return block;
   }
 
-  /** Returns the block to use, which is another if a second thread decoded it first. */
-  synchronized Block add(Block block) {
+  synchronized PageEncoder lendEncoder() {
+    return encoders.isEmpty() ? new PageEncoder(null) : encoders.pop();
+  }
+
+  /**
+   * Takes the encoder back. Returns the block to use, which is another if a second thread decoded
+   * it first.
+   */
+  synchronized Block add(Block block, PageEncoder encoder) {
+    encoders.push(encoder);
     decodedBytes += block.extent.endOffset() - block.extent.offset();
     Block first = blocks.putIfAbsent(new Place(block.owner, block.extent), block);
     if (first != null) {

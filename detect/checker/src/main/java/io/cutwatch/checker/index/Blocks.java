@@ -93,7 +93,8 @@ final class Blocks {
         long length = Math.min(2 * BYTES, records.readProgress().readBytes() - extent.endOffset());
         run.source().prefetch(records.history(), extent.endOffset(), (int) length);
       }
-      block = run.cache().add(new Block(this, extent, bytes, records));
+      PageEncoder encoder = run.cache().lendEncoder();
+      block = run.cache().add(new Block(this, extent, bytes, records, encoder), encoder);
     }
     recent = block;
     return block;

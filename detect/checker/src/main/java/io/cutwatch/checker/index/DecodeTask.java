@@ -1,7 +1,6 @@
 package io.cutwatch.checker.index;
 
 import java.util.BitSet;
-import java.util.concurrent.atomic.AtomicLong;
 import org.agrona.collections.IntArrayList;
 
 /**
@@ -18,14 +17,14 @@ final class DecodeTask implements Runnable {
   /**
    * What all decode tasks are to do in one pass.
    *
-   * @param allowance how much more they may read in step, should the time have been set too far
    * @param firstFetchBytes for a history that has nothing in memory
    * @param fetchGrowth each further fetch is so many times as long as the last
    */
   record Work(
-      Backlog backlog, AtomicLong allowance, long firstFetchBytes, double fetchGrowth, int tasks) {}
+      Cursors cursors, Cursors.Plan plan, long firstFetchBytes, double fetchGrowth, int tasks) {}
 
   private final RunIndex run;
+  private final ReadTables tables;
   private final int number;
   private final HistoryReader reader;
   private final ByteCounts counts;
@@ -42,8 +41,9 @@ final class DecodeTask implements Runnable {
   @SuppressWarnings("UnusedVariable") // Written so that the compiler keeps the loads.
   private long touched;
 
-  DecodeTask(RunIndex run, int number, HistoryReader reader, Work work) {
+  DecodeTask(RunIndex run, ReadTables tables, int number, HistoryReader reader, Work work) {
     this.run = run;
+    this.tables = tables;
     this.number = number;
     this.reader = reader;
     this.work = work;
@@ -52,7 +52,7 @@ final class DecodeTask implements Runnable {
 
   @Override
   public void run() {
-    BitSet due = work.backlog.timelines();
+    BitSet due = work.plan.due();
     for (int first = due.nextSetBit(0); first >= 0; ) {
       int end = first - Band.slotOf(first) + Band.TIMELINES;
       if (Band.ownerOf(first, work.tasks) == number) {
@@ -68,14 +68,14 @@ final class DecodeTask implements Runnable {
         readAtHand();
       }
     }
-    work.allowance.addAndGet(-uncountedBytes);
+    work.cursors.countInStep(uncountedBytes);
     reader.finish();
   }
 
   private void readBand(BitSet due, int first, int end) {
     // In a loop of their own, the cache misses overlap.
     for (int next = first; next >= 0 && next < end; next = due.nextSetBit(next + 1)) {
-      ReadAhead ahead = run.tables().readAheads[next];
+      ReadAhead ahead = tables.readAheads[next];
       counts.moveTo(next);
       touched += ahead == null ? 0 : ahead.touch(counts);
     }
@@ -86,20 +86,20 @@ final class DecodeTask implements Runnable {
   }
 
   private boolean isInStep() {
-    return work.backlog.inStep().get(reader.timeline());
+    return work.plan.inStep().get(reader.timeline());
   }
 
   private boolean wantsMore() {
     return counts.unreadBytes() > 0
-        && (!isInStep() || (reader.known() < work.backlog.untilTime() && work.allowance.get() > 0));
+        && (!isInStep() || (reader.known() < work.plan.untilTime() && work.cursors.mayReadOn()));
   }
 
   private void readAtHand() {
     int timeline = reader.timeline();
-    ReadAhead ahead = run.tables().readAheads[timeline];
+    ReadAhead ahead = tables.readAheads[timeline];
     while (ahead != null && !ahead.isSpent(counts) && wantsMore()) {
       if (isInStep()) {
-        count(ahead.giveTo(reader, work.backlog.untilTime()));
+        count(ahead.giveTo(reader, work.plan.untilTime()));
       } else {
         ahead.giveTo(reader, Long.MAX_VALUE);
       }
@@ -109,7 +109,7 @@ final class DecodeTask implements Runnable {
       announce(counts.readBytes());
     } else if (ahead != null && counts.unreadBytes() == 0) {
       heapBytesTaken -= ahead.heapBytes();
-      run.tables().readAheads[timeline] = null;
+      tables.readAheads[timeline] = null;
     }
     reader.leave();
   }
@@ -117,17 +117,17 @@ final class DecodeTask implements Runnable {
   private void count(int bytes) {
     uncountedBytes += bytes;
     if (uncountedBytes >= COUNTED_BYTES) {
-      work.allowance.addAndGet(-uncountedBytes);
+      work.cursors.countInStep(uncountedBytes);
       uncountedBytes = 0;
     }
   }
 
   private void fetch() {
     int length = fetchLength(counts.readBytes());
-    ReadAhead ahead = run.tables().readAheads[reader.timeline()];
+    ReadAhead ahead = tables.readAheads[reader.timeline()];
     if (ahead == null) {
       ahead = new ReadAhead(0);
-      run.tables().readAheads[reader.timeline()] = ahead;
+      tables.readAheads[reader.timeline()] = ahead;
     }
     heapBytesTaken -= ahead.heapBytes();
     ahead.fetch(run.source(), history(), counts.readBytes(), length);
@@ -147,7 +147,7 @@ final class DecodeTask implements Runnable {
    * What was tried and not read is part of one record, which the next fetch must get further in.
    */
   private int fetchLength(long place) {
-    ReadAhead last = run.tables().readAheads[reader.timeline()];
+    ReadAhead last = tables.readAheads[reader.timeline()];
     long wanted =
         Math.max(
             work.firstFetchBytes, last == null ? 0 : (long) (work.fetchGrowth * last.length()));

@@ -1,6 +1,7 @@
 package io.cutwatch.checker.index;
 
 import io.cutwatch.history.CorruptHistoryException;
+import java.util.List;
 import java.util.stream.Stream;
 
 /**
@@ -12,26 +13,35 @@ final class HistoryReader {
   /** Of the history that it has entered, as far as that has been encoded. */
   final ByteCounts counts;
 
-  final Transposer transposer;
-
   private final RunIndex run;
   private final RecordState state;
+  private final Transposer transposer;
   private final PageEncoder encoder;
 
   /** By section, the news of all its pages. */
   private final Draft[] news =
       Stream.generate(Draft::new).limit(Page.SECTIONS).toArray(Draft[]::new);
 
+  /** Otherwise the index has read these bytes before, and needs no news of them. */
+  private final boolean isNew;
+
   private final Tally tally = new Tally();
   private boolean hasRead;
   private long bytes;
 
-  HistoryReader(RunIndex run) {
+  HistoryReader(RunIndex run, ReadTables tables, PageLog log) {
     this.run = run;
-    counts = new ByteCounts(run.tables());
-    state = new RecordState(run.tables().encoded, 0);
-    transposer = new Transposer(run.log());
-    encoder = new PageEncoder(new PageEncoder.Numbering(run.numbers(), run.flagNames()), this::add);
+    isNew = tables instanceof RunTables;
+    counts = new ByteCounts(tables);
+    state = new RecordState(tables.encoded, 0);
+    transposer = new Transposer(log);
+    encoder =
+        new PageEncoder(isNew ? new PageEncoder.Numbering(run.numbers(), run.flagNames()) : null);
+    encoder.sink = isNew ? this::add : transposer::add;
+  }
+
+  static List<Transposer> transposersOf(List<HistoryReader> readers) {
+    return readers.stream().map(reader -> reader.transposer).toList();
   }
 
   void begin() {
@@ -70,6 +80,9 @@ final class HistoryReader {
       encoder.encode(state, stored, from, to, counts.readBytes() - from, untilTime);
       tried = state.known() >= untilTime ? encoder.accepted() : to;
     } catch (CorruptHistoryException e) {
+      if (!isNew) {
+        throw e;
+      }
       encoder.giveUp(state, String.valueOf(e.getMessage()));
       counts.stopReading();
     }

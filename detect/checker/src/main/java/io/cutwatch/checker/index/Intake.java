@@ -1,10 +1,8 @@
 package io.cutwatch.checker.index;
 
 import io.cutwatch.model.Pieces;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Hears of confirmed bytes, and has each pass read some. Every history is a cursor with a {@link
@@ -23,9 +21,6 @@ final class Intake {
 
   private static final int MIN_PASS_BYTES = 128 << 10;
 
-  /** A pass whose time was set too far ends at so many times its length. */
-  private static final int MOST_PASSES = 4;
-
   /** A second or two of a busy run. */
   private static final int AHEAD_BYTES_PER_HISTORY = 16 << 10;
 
@@ -34,13 +29,10 @@ final class Intake {
   /** Unread bytes may take so many times the intake's memory, but only during a backlog. */
   private static final int AHEAD_FACTOR = 4;
 
-  /** Less than this is not worth another thread: about half a millisecond. */
-  private static final int BYTES_PER_TASK = 48 << 10;
-
-  private static final int MAX_TASKS = 32;
-
   /** Searches and cursors go back about so far in each history. */
   private static final int TAIL_BYTES = 4 * Blocks.BYTES;
+
+  final Cursors cursors;
 
   private final RunIndex run;
   private final Watermark watermark;
@@ -50,21 +42,14 @@ final class Intake {
   /** The timelines of a snapshot that the store has yet to tell of. */
   private final BitSet coldTails = new BitSet();
 
-  // Of the pass that has begun.
-  private final List<DecodeTask> tasks = new ArrayList<>();
-  private final AtomicLong allowance = new AtomicLong();
-  private long passBytes;
-
   private long memoryBytes;
-
-  /** The heap that all {@link ReadAhead}s take. */
-  private long aheadBytes;
 
   Intake(RunIndex run, long memoryBytes) {
     this.run = run;
     this.memoryBytes = memoryBytes;
     watermark = new Watermark(run);
     backlog = new Backlog(run);
+    cursors = new Cursors(run, run.tables(), run.log());
     counts = new ByteCounts(run.tables());
   }
 
@@ -125,20 +110,20 @@ final class Intake {
         || known >= page.lengths()[piece]
         || counts.isInPrelude(next)
         || counts.unreadBytes() == 0
-        || aheadBytes >= (ahead == null ? roomBytes + roomBytes / 4 : roomBytes)) {
+        || cursors.aheadBytes >= (ahead == null ? roomBytes + roomBytes / 4 : roomBytes)) {
       return;
     }
     if (ahead == null) {
       ahead = new ReadAhead(next);
       run.tables().readAheads[timeline] = ahead;
     }
-    aheadBytes -= ahead.heapBytes();
+    cursors.aheadBytes -= ahead.heapBytes();
     ahead.append(
         page.bytes(),
         page.starts()[piece] + (int) known,
         page.lengths()[piece] - (int) known,
         counts.readBytes());
-    aheadBytes += ahead.heapBytes();
+    cursors.aheadBytes += ahead.heapBytes();
   }
 
   private long maxAheadBytes() {
@@ -151,37 +136,17 @@ final class Intake {
     return Math.max(MIN_PASS_BYTES, Math.min(memoryBytes / 8, wanted));
   }
 
-  /** Chooses one pass's bytes, and returns the tasks that read them. */
+  /** Chooses one pass's bytes from its backlog, and returns the tasks that read them. */
   List<Runnable> beginPass(int parallelism) {
-    if (backlog.isEmpty()) {
-      return List.of();
-    }
-    passBytes = passBytes();
-    allowance.set(MOST_PASSES * passBytes);
-    int count = tasksFor(backlog.beginPass(passBytes), parallelism);
-    // Busy histories fetch most often, and so get most of the room.
-    long roomBytes = maxAheadBytes();
-    double growth = aheadBytes > roomBytes ? 0.5 : aheadBytes > roomBytes / 2 ? 1 : 2;
-    long firstBytes = roomBytes / 4 / backlog.timelines().cardinality();
-    var work = new DecodeTask.Work(backlog, allowance, firstBytes, growth, count);
-    for (HistoryReader reader : run.readers(count)) {
-      tasks.add(new DecodeTask(run, tasks.size(), reader, work));
-    }
-    return List.copyOf(tasks);
+    long bytes = backlog.beginPass(passBytes());
+    var plan = new Cursors.Plan(backlog.timelines(), backlog.inStep(), backlog.untilTime(), bytes);
+    return cursors.beginPass(plan, maxAheadBytes(), parallelism);
   }
 
   /** Call once those tasks have ended. */
   void endPass() {
-    if (!tasks.isEmpty()) {
-      run.addNamedTimelines();
-      tasks.forEach(task -> aheadBytes += task.heapBytesTaken);
-      tasks.clear();
-      backlog.endPass(MOST_PASSES * passBytes - allowance.get(), passBytes);
-    }
-  }
-
-  static int tasksFor(long bytes, int parallelism) {
-    return (int) Math.max(1, Math.min(Math.min(MAX_TASKS, parallelism), bytes / BYTES_PER_TASK));
+    backlog.endPass(cursors.endPass(), passBytes());
+    run.addNamedTimelines();
   }
 
   void updateWatermark(long nowNanos) {

@@ -25,7 +25,9 @@ final class PageEncoder {
   record Numbering(HistoryNumbers histories, FlagNames flags) {}
 
   private final @Nullable Numbering numbering;
-  private final Consumer<Page> sink;
+
+  /** It gets each page, which is good only during that call. */
+  Consumer<Page> sink = page -> {};
 
   /** At the end of the last record that was taken, unless one was refused. */
   private final HistoryDecoder record = new HistoryDecoder();
@@ -56,18 +58,14 @@ final class PageEncoder {
   private long @Nullable [] shelvedPeers;
   private int accepted;
 
-  /**
-   * @param numbering null if the bytes have been encoded before, so that all is declared
-   * @param sink gets each page, which is good only during that call
-   */
-  PageEncoder(@Nullable Numbering numbering, Consumer<Page> sink) {
+  /** {@code numbering} is null if the bytes have been encoded before, so that all is declared. */
+  PageEncoder(@Nullable Numbering numbering) {
     this.numbering = numbering;
-    this.sink = sink;
     draft.extend(Page.HEADER_WORDS);
   }
 
   /** For one that encodes a single history again, whose peers are not in its band. */
-  void usePeers(long[] peers) {
+  void usePeers(long @Nullable [] peers) {
     shelvedPeers = peers;
   }
 
@@ -114,15 +112,12 @@ final class PageEncoder {
     return accepted;
   }
 
-  /** Call before it goes on to another history, or finishes. */
-  void leave() {
-    events.endRow();
-  }
-
-  /** The same, and has the pages say how far this one has been read. */
+  /** Call before it goes on to another history. The pages say how far this one has been read. */
   void leave(RecordState history, long readBytes, long triedBytes) {
-    leave();
-    Progress.write(progress, history, readBytes, triedBytes);
+    events.endRow();
+    if (numbering != null) {
+      Progress.write(progress, history, readBytes, triedBytes);
+    }
   }
 
   /** Has the pages say that the rest of the history cannot be read. */

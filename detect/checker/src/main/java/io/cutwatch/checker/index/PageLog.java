@@ -3,7 +3,6 @@ package io.cutwatch.checker.index;
 import io.cutwatch.checker.TaskRunner;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * The pages of a stretch of the run, in the order in which they were read, with what searches need
@@ -31,6 +30,7 @@ final class PageLog {
   private int timelines;
   private long memoryBytes;
   private long records;
+  private int unlisted;
 
   /** The ring has pages that are not listed yet, and must keep them. */
   private boolean hasPassAhead;
@@ -79,12 +79,12 @@ final class PageLog {
     }
     writers.forEach(writer -> writer.assign(parts, timelines));
     List<Runnable> all = new ArrayList<>();
-    var unlisted = new AtomicInteger(parts.size());
+    unlisted = parts.size();
     for (Transposer part : parts) {
       all.add(
           () -> {
             part.listPages();
-            if (unlisted.decrementAndGet() == 0) {
+            if (isLastListed()) {
               landmarks.update(added, () -> sample(pages), run.liveCount(), timelines);
             }
           });
@@ -95,6 +95,10 @@ final class PageLog {
     hasPassAhead = false;
     makeRoom(1 + timelines / PASSES_PER_SHRINKING);
     return added;
+  }
+
+  private synchronized boolean isLastListed() {
+    return --unlisted == 0;
   }
 
   /** The sender's {@link PackedPoint} word of any one receive, or perhaps 0. */

@@ -13,7 +13,6 @@ import java.util.function.Consumer;
 public final class Passes {
   private final RunIndex run;
   private final Intake intake;
-  private final List<HistoryReader> readers = new ArrayList<>();
 
   /** The readers of the pass that is ahead, if one is. */
   private List<HistoryReader> ahead = List.of();
@@ -53,20 +52,11 @@ public final class Passes {
 
   private void encode(TaskRunner tasks, Consumer<List<Runnable>> runner) {
     unreadAtStart = intake.unreadBytes();
-    runner.accept(intake.beginPass(tasks.parallelism()));
+    List<Runnable> encoding = intake.beginPass(tasks.parallelism());
+    ahead = intake.cursors.readers();
+    runner.accept(encoding);
     intake.endPass();
     unreadAtStart = -1;
-  }
-
-  /** For the tasks of the pass that begins. */
-  List<HistoryReader> readers(int count) {
-    while (readers.size() < count) {
-      readers.add(new HistoryReader(run));
-    }
-    ahead = List.copyOf(readers.subList(0, count));
-    ahead.forEach(HistoryReader::begin);
-    run.log().beginPass();
-    return ahead;
   }
 
   /** Takes in the pass that is ahead, if one is. */
@@ -78,7 +68,7 @@ public final class Passes {
     ahead = List.of();
     run.addNamedTimelines();
     pass.forEach(HistoryReader::updateTimelines);
-    List<Transposer> parts = pass.stream().map(reader -> reader.transposer).toList();
+    List<Transposer> parts = HistoryReader.transposersOf(pass);
     List<Page> pages = Transposer.pagesOf(parts);
     List<Runnable> chores = new ArrayList<>();
     chores.add(() -> run.changes().add(pages));

@@ -50,10 +50,15 @@ public sealed class RecordState permits IndexedRecords {
   }
 
   private RecordState(RecordState history, Block.Extent block) {
-    tables = new RecordTables();
+    tables = new RecordTables(null);
     tables.states = new long[WORDS];
     number = history.number;
     declared = history.declared;
+    rewind(history, block);
+  }
+
+  /** Becomes the history's state at the start of one of its blocks. */
+  final void rewind(RecordState history, Block.Extent block) {
     set(STAMPS, history.get(STAMPS) & ~OLD_KEYS);
     set(KNOWN, block.time());
     set(POSITION, block.position());

@@ -1,6 +1,7 @@
 package io.cutwatch.checker.index;
 
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The {@link RecordState}s of a run's timelines, side by side in the order of their numbers. A pass
@@ -10,6 +11,12 @@ import java.util.Arrays;
 final class RecordTables {
   long[] states = {};
   private Band[] bands = {};
+  private final @Nullable RecordTables declarer;
+
+  /** For histories that are encoded again, {@code declarer} has all their declarations. */
+  RecordTables(@Nullable RecordTables declarer) {
+    this.declarer = declarer;
+  }
 
   /** Call for each timeline in turn, while no task runs. */
   void add(int timeline) {
@@ -19,7 +26,7 @@ final class RecordTables {
       states = Arrays.copyOf(states, bands.length * Band.TIMELINES * RecordState.WORDS);
     }
     if (Band.slotOf(timeline) == 0) {
-      bands[band] = new Band();
+      bands[band] = declarer == null ? new Band() : declarer.bandOf(timeline);
     }
   }
 

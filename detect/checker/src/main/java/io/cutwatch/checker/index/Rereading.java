@@ -1,13 +1,16 @@
 package io.cutwatch.checker.index;
 
 import io.cutwatch.checker.TaskRunner;
-import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Builds a {@link PageLog} again from the store, for all histories from some Lamport time on. Each
- * pass takes a <em>span</em> of that time, as the reading of a backlog does.
+ * pass takes a <em>span</em> of that time, as the reading of a backlog does, and by the same {@link
+ * Cursors}.
  */
 final class Rereading {
   /** It starts so far before the first question, for the sake of searches and landmarks. */
@@ -26,8 +29,15 @@ final class Rereading {
   final PageLog log;
 
   private final RunIndex run;
-  private final List<RereadTask> tasks = new ArrayList<>();
-  private final List<RereadTask.Place> places = new ArrayList<>();
+  private final ReadTables tables;
+  private final Cursors cursors;
+
+  // By timeline.
+  private int timelines;
+  private final BitSet begun = new BitSet();
+  private final BitSet readLately = new BitSet();
+  private boolean[] usedLately = {};
+
   private long bufferBytes;
   private long span;
 
@@ -54,6 +64,8 @@ final class Rereading {
                 1, Math.min((double) Backlog.MAX_SPAN, (double) run.passBytes() / bytesPerTime));
     through = Math.max(0, firstQuestion - SPANS_BEFORE_START * span);
     log = new PageLog(run, through);
+    tables = new ReadTables(new RecordTables(run.tables().indexed));
+    cursors = new Cursors(run, tables, log);
   }
 
   void resize(long bytes) {
@@ -86,22 +98,18 @@ final class Rereading {
    * more.
    */
   void read(boolean advance, TaskRunner runner) {
-    while (places.size() < run.all().size()) {
-      places.add(new RereadTask.Place(run.numbered(places.size())));
+    while (timelines < run.all().size()) {
+      tables.add(timelines++);
     }
-    log.cover(places.size());
+    usedLately = Arrays.copyOf(usedLately, timelines);
+    log.cover(timelines);
     long until = advance ? through + span : through;
-    List<RereadTask.Place> due = new ArrayList<>();
-    for (int number = 0; number < places.size(); number++) {
-      long done = Math.max(log.startTime, log.frontier.known(number));
-      if (done < Math.min(until, run.frontier().known(number))) {
-        log.frontier.noteStamps(run.numbered(number));
-        due.add(places.get(number));
-        run.endedPeers().unshelve(run.numbered(number));
-      }
+    var due = new BitSet();
+    for (int number = 0; number < timelines; number++) {
+      due.set(number, isShortOf(until, number));
     }
-    long bytes = due.isEmpty() ? 0 : decode(due, until, runner);
-    if (due.stream().allMatch(place -> place.hasReached(until))) {
+    long bytes = due.isEmpty() ? 0 : encode(due, until, runner);
+    if (due.stream().noneMatch(number -> isShortOf(until, number))) {
       through = until;
       indexedRecords = run.recordsRead();
     }
@@ -116,43 +124,60 @@ final class Rereading {
     }
   }
 
-  private long decode(List<RereadTask.Place> due, long until, TaskRunner runner) {
-    int count = Intake.tasksFor(run.passBytes(), runner.parallelism());
-    while (tasks.size() < count) {
-      tasks.add(new RereadTask(run, log, tasks.size()));
+  private boolean isShortOf(long time, int timeline) {
+    long done = begun.get(timeline) ? log.frontier.known(timeline) : log.startTime;
+    return done < Math.min(time, run.frontier().known(timeline));
+  }
+
+  private long encode(BitSet due, long until, TaskRunner runner) {
+    var state = new RecordState(tables.encoded, 0);
+    var counts = new ByteCounts(tables);
+    due.stream().forEach(number -> prepare(run.numbered(number), state, counts));
+    readLately.or(due);
+    var plan = new Cursors.Plan(due, due, until, run.passBytes());
+    runner.runAll(cursors.beginPass(plan, bufferBytes, runner.parallelism()));
+    long bytes = cursors.endPass();
+    for (int number = due.nextSetBit(0); number >= 0; number = due.nextSetBit(number + 1)) {
+      state.moveTo(number);
+      log.frontier.readThrough(number, state.known());
     }
-    List<RereadTask> chosen = tasks.subList(0, count);
-    long holders = places.stream().filter(place -> place.timeline.known() > through).count();
-    var work =
-        new RereadTask.Work(
-            due, until, 4 * run.passBytes(), bufferBytes / Math.max(1, holders), chosen.size());
-    chosen.forEach(task -> task.assign(work));
-    runner.runAll(chosen);
     // All of its memory was set aside, so it may as well be used.
     log.ring.growFully();
-    log.endPass(chosen.stream().map(task -> task.transposer).toList(), List.of(), runner);
-    long bytes = chosen.stream().mapToLong(task -> task.bytesRead).sum();
+    log.endPass(HistoryReader.transposersOf(cursors.readers()), List.of(), runner);
     run.countReread(bytes);
     return bytes;
   }
 
+  /** Lets a history's cursor go as far as the index has read. It starts at a block. */
+  private void prepare(Timeline timeline, RecordState state, ByteCounts counts) {
+    int number = timeline.number();
+    state.moveTo(number);
+    counts.moveTo(number);
+    counts.grew(timeline.readProgress().readBytes(), 0);
+    run.endedPeers().unshelve(timeline);
+    if (!begun.get(number)) {
+      begun.set(number);
+      Block.Extent block = timeline.blocks().extentAt(log.startTime);
+      state.rewind(timeline, block);
+      counts.reach(block.offset(), block.offset());
+      log.frontier.noteStamps(timeline);
+      log.rows.startAfter(number, block.time(), block.time(), block.position(), block.wall());
+    }
+  }
+
   private void review() {
     if (++passes % PASSES_PER_REVIEW == 0) {
-      long read = places.stream().filter(place -> place.readLately).count();
-      littleUsed =
-          HISTORIES_PER_USE * places.stream().filter(place -> place.usedLately).count() < read;
-      for (RereadTask.Place place : places) {
-        place.readLately = false;
-        place.usedLately = false;
-      }
+      long used = IntStream.range(0, timelines).filter(number -> usedLately[number]).count();
+      littleUsed = HISTORIES_PER_USE * used < readLately.cardinality();
+      readLately.clear();
+      Arrays.fill(usedLately, false);
     }
   }
 
   /** Readers may race here, since all write the same. */
   void noteUse(int timeline) {
-    RereadTask.Place place = places.get(timeline);
-    if (!place.usedLately) {
-      place.usedLately = true;
+    if (!usedLately[timeline]) {
+      usedLately[timeline] = true;
     }
   }
 
@@ -173,16 +198,16 @@ final class Rereading {
   }
 
   @Nullable EventRow copyBeyond(int timeline, long position, FlagFilter filter) {
-    return timeline < places.size() ? log.rows.events.copyBeyond(timeline, position, filter) : null;
+    return timeline < timelines ? log.rows.events.copyBeyond(timeline, position, filter) : null;
   }
 
   boolean hasRead(int timeline, long time) {
-    return timeline < places.size() && time <= log.frontier.known(timeline);
+    return timeline < timelines && time <= log.frontier.known(timeline);
   }
 
   /** Whether the time is in its stretch, and it has read all that the index has up to then. */
   boolean hasReadAll(long time) {
-    return places.size() == run.all().size()
+    return timelines == run.all().size()
         && time > log.startTime
         && time <= through
         && indexedRecords == run.recordsRead();

@@ -70,7 +70,7 @@ public final class RunIndex {
   private Timeline[] byNumber = {};
 
   private final HistoryNumbers numbers = new HistoryNumbers();
-  private final ReadTables tables = new ReadTables();
+  private final RunTables tables = new RunTables();
   private final Map<String, List<Timeline>> byProcess = new HashMap<>();
 
   private final List<FirstRaise> firstRaises = new ArrayList<>();
@@ -210,11 +210,6 @@ public final class RunIndex {
     return passes;
   }
 
-  /** For the tasks of the pass that begins. */
-  List<HistoryReader> readers(int count) {
-    return passes.readers(count);
-  }
-
   /** Call before each step of the watches, while no pass is ahead. */
   public void review(long nowNanos) {
     ageNanos +=
@@ -339,7 +334,7 @@ public final class RunIndex {
     }
   }
 
-  ReadTables tables() {
+  RunTables tables() {
     return tables;
   }
 

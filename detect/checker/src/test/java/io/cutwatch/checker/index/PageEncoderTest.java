@@ -60,11 +60,12 @@ class PageEncoderTest {
   /** In ticks that end anywhere in a record. */
   private void encode(List<byte[]> histories, int mostBytes) {
     var numbers = new HistoryNumbers();
-    var tables = new RecordTables();
+    var tables = new RecordTables(null);
     for (int timeline = 0; timeline < PROCESSES; timeline++) {
       tables.add(numbers.of(timeline + 1));
     }
-    var encoder = new PageEncoder(new PageEncoder.Numbering(numbers, new FlagNames()), this::take);
+    var encoder = new PageEncoder(new PageEncoder.Numbering(numbers, new FlagNames()));
+    encoder.sink = this::take;
     var random = new Random(2);
     int[] read = new int[PROCESSES];
     while (IntStream.range(0, PROCESSES).anyMatch(i -> read[i] < histories.get(i).length)) {
