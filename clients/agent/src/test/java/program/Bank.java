@@ -7,6 +7,7 @@ import java.net.URLClassLoader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicIntegerFieldUpdater;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** Has each kind of place that a rule can name. */
 public class Bank {
@@ -29,6 +30,7 @@ public class Bank {
   Role role = Role.FOLLOWER;
   long term = 1;
   private volatile int ticks;
+  final AtomicLong visits = new AtomicLong();
   private final List<String> log = new ArrayList<>();
 
   static final class Branch extends Bank {}

@@ -1,9 +1,9 @@
 package io.cutwatch.agent;
 
+import io.cutwatch.agent.flags.ChangeListener;
 import io.cutwatch.agent.flags.RuleWeaver;
 import io.cutwatch.agent.rules.Rules;
 import io.cutwatch.agent.rules.RulesFile;
-import io.cutwatch.agent.tcp.News;
 import io.cutwatch.agent.tcp.SocketWeaver;
 import io.cutwatch.agent.weaving.Console;
 import io.cutwatch.model.BadInputException;
@@ -25,11 +25,9 @@ final class Agent {
       }
       Rules rules = RulesFile.read(Path.of(rulesFile));
       Probe probe = Probe.open(ProcessName.ofThisJvm());
-      var news = new News();
-      if (!rules.ports().isEmpty()) {
-        SocketWeaver.install(jvm, rules, probe, news);
-      }
-      RuleWeaver.install(jvm, rules.rules(), probe, news::flagChanged);
+      ChangeListener listener =
+          rules.ports().isEmpty() ? ChangeListener.NONE : SocketWeaver.install(jvm, rules, probe);
+      RuleWeaver.install(jvm, rules.rules(), probe, listener);
     } catch (BadInputException | IllegalArgumentException | UncheckedIOException e) {
       Console.warn(String.valueOf(e.getMessage()));
       System.exit(CheckRules.BAD_INPUT);

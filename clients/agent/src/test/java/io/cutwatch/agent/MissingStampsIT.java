@@ -63,6 +63,7 @@ class MissingStampsIT extends TwoPeers {
         "receive onward 9", "take up", "drop up", "take down", "drop down", "send onward 9");
     plain.does("receive onward 9", "send line 9");
     client.does("receive line 9", "take down");
+    assertThat(client.errors()).containsOnlyOnce(port + " have no stamp");
     assertOutcome(2);
   }
 
@@ -88,6 +89,7 @@ class MissingStampsIT extends TwoPeers {
 
   @Test
   void aReaderThatIsBehindByMoreThanIsKeptHasADoubt() throws Exception {
+    keepApart();
     Jvm client = started(Jvm.of(run, "client", rules("notices-per-second: 999999999"), Peer.class));
     Jvm server = peer("server");
     join(client, server, "nio");
@@ -101,6 +103,7 @@ class MissingStampsIT extends TwoPeers {
   /** The first notice covers all that was offered, and the one that would correct it is lost. */
   @Test
   void bytesThatTakeThePlaceOfAShortWritesRestAreNoFalseAlarm() throws Exception {
+    keepApart();
     Jvm client = peer("client");
     Jvm server = peer("server");
     join(client, server, "nio");
@@ -118,6 +121,7 @@ class MissingStampsIT extends TwoPeers {
 
   @Test
   void newsCrossesARelayThoughEveryBudgetIsSpent() throws Exception {
+    keepApart();
     Jvm[] peers = new Jvm[3];
     for (int i = 0; i < peers.length; i++) {
       peers[i] = started(Jvm.of(run, "peer-" + i, rules("notices-per-second: 1"), Peer.class));
@@ -137,19 +141,24 @@ class MissingStampsIT extends TwoPeers {
   }
 
   @Test
-  void anEndThatForbidsFramesGetsNoneAndSendsNone() throws Exception {
-    Jvm client = started(Jvm.of(run, "client", rules("frames: false"), Peer.class));
-    Jvm server = peer("server");
-    join(client, server, "socket");
-    makeBusy(client, server);
-    server.does("udp " + port);
-    handOver("up", client, "send line 1", server, "receive line 1");
-    handOver("down", server, "send line 1", client, "receive line 1");
-    assertOutcome(2);
+  void oneHostNeedsNoUdpAndNoBudget() throws Exception {
+    try (var unused = new DatagramSocket(port, LOOPBACK)) {
+      Jvm client = started(Jvm.of(run, "client", rules("notices-per-second: 1"), Peer.class));
+      Jvm server = peer("server");
+      join(client, server, "nio");
+      makeBusy(client, server);
+      client.does("take early", "trickle line 20000", "drop early");
+      server.does("receive line 20000", "take early", "drop early");
+      join("bulk", client, port, server, port, "nio");
+      client.does("take short", "offer bulk 40000000", "drop short").begin("fill bulk 40000000");
+      server.does("receive bulk 40000000", "take short");
+      assertThat(client.answer()).isEqualTo("ok");
+      assertOutcome(0, "early");
+    }
   }
 
   @Test
-  void aStreamWithUrgentBytesInItStaysWhole() throws Exception {
+  void aStreamWithUrgentBytesStaysWholeAndWhatFollowsThemIsADoubt() throws Exception {
     Jvm client = peer("client");
     Jvm server = peer("server");
     join(client, server, "socket");
@@ -158,7 +167,8 @@ class MissingStampsIT extends TwoPeers {
     server.does("receive line 2");
     makeBusy(client, server);
     handOver("down", server, "send line 1", client, "receive line 1");
-    assertOutcome(0);
+    handOver("up", client, "send line 1", server, "receive line 1");
+    assertOutcome(1);
   }
 
   @Test
@@ -202,6 +212,7 @@ class MissingStampsIT extends TwoPeers {
 
   @Test
   void theProgramCanHaveTheUdpPortAndItsTcpIsThenADoubt() throws Exception {
+    keepApart();
     Jvm client = peer("client");
     Jvm server = peer("server");
     join(client, server, "socket");
@@ -212,6 +223,7 @@ class MissingStampsIT extends TwoPeers {
 
   @Test
   void aUdpPortThatIsTakenIsNamedAndItsTcpIsADoubt() throws Exception {
+    keepApart();
     try (var unused = new DatagramSocket(port, LOOPBACK)) {
       Jvm client = peer("client");
       Jvm server = peer("server");

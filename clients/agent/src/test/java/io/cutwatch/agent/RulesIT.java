@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.jar.JarEntry;
 import java.util.jar.JarFile;
+import java.util.stream.Stream;
 import javax.tools.ToolProvider;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -26,6 +27,8 @@ import program.Bank;
 
 @Timeout(120)
 class RulesIT {
+  private static final String UNKNOWN = "a match depends on a flag whose value was not known";
+
   @TempDir Path directory;
 
   private Path rules(String text) throws IOException {
@@ -122,7 +125,12 @@ class RulesIT {
   /** Another process has declared each flag, so only the failure stands in the way. */
   @Test
   void aRuleThatFailsIsAGapOfItsFlagAlone() throws Exception {
-    Map<String, String> failures =
+    var failures = new HashMap<String, String>();
+    failures.put(
+        "entry: program.Bank$Branch.pay",
+        "program.Bank$Branch declares no method pay, but inherits one from program.Bank,");
+    failures.put("write: program.Bank.visits", "program.Bank.visits is an atomic");
+    failures.putAll(
         Map.of(
             "entry: program.Bank.pai", "program.Bank declares no method pai",
             "entry: program.Bank.lock", "program.Bank.lock must be written as lock(int) or lock(",
@@ -134,7 +142,7 @@ class RulesIT {
             "entry: program.Bank.pay, if: $1.sum > 0", "program.Bank$Transfer has no sum",
             "entry: program.Bank.pay, if: $this.role == LEADING", "$this.role can never be LEADING",
             "entry: program.Bank.pay, if: $this.log.iterator().next()",
-                "a method of its path threw");
+                "a method of its path threw"));
     List<String> lowerings = List.copyOf(failures.keySet());
     var text = new StringBuilder();
     String[] watches = new String[lowerings.size() + 1];
@@ -157,9 +165,38 @@ class RulesIT {
             .contains("rules.yaml:" + (3 + 2 * i) + ": " + failures.get(lowerings.get(i)));
         assertThat(report(run, watches[i]).verdict()).isEqualTo(INCOMPLETE);
         assertThat(gaps(run, watches[i]))
-            .containsExactly("a rule of the agent for f" + i + " has failed");
+            .containsExactly("a rule of the agent for f" + i + " has failed", UNKNOWN);
       }
       assertThat(report(run, "idle@p").verdict()).isEqualTo(NEVER_HELD);
+    }
+  }
+
+  @Test
+  void aFlagOrAGaugeWhoseRuleHasFailedMakesNoMatchUnderNot() throws Exception {
+    Path rules =
+        rules(
+            """
+            - {raise: locked, entry: program.Bank.lock(int)}
+            - {lower: locked, entry: program.Bank.pay, if: $1.sum > 0}
+            - {gauge: sum, entry: program.Bank.pay, value: $1.account}
+            - {raise: idle, entry: program.Bank.term}
+            - {raise: auditing, entry: program.Bank.audit}
+            """);
+    List<String> unknown =
+        List.of(
+            "auditing@p AND NOT locked@p",
+            "auditing@$a AND NOT locked@$a",
+            "auditing@p AND AT MOST 0 locked@p*",
+            "auditing@p AND NOT sum@p > 0");
+    String known = "auditing@p AND NOT idle@p";
+    try (TestRun run =
+            watching(Stream.concat(unknown.stream(), Stream.of(known)).toArray(String[]::new));
+        Jvm bank = Jvm.of(run, "p", rules, Bank.class)) {
+      bank.does("lock 1", "pay 3 1", "pay al 1", "audit 1 al").exit();
+      for (String watch : unknown) {
+        assertThat(report(run, watch).verdict()).as(watch).isEqualTo(INCOMPLETE);
+      }
+      assertThat(report(run, known).verdict()).isEqualTo(DETECTED);
     }
   }
 
@@ -182,7 +219,9 @@ class RulesIT {
       bank.does("pay 3 1", "pay al 1").exit();
       run.probe("q").gauge("limit").set(5);
       for (String watch : List.of("sum@p > 5", "limit@q < sum@p")) {
-        assertThat(gaps(run, watch)).containsExactly("a rule of the agent for sum has failed");
+        assertThat(gaps(run, watch))
+            .startsWith("a rule of the agent for sum has failed")
+            .isSubsetOf("a rule of the agent for sum has failed", UNKNOWN);
       }
     }
   }

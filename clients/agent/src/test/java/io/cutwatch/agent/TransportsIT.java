@@ -6,6 +6,8 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -17,6 +19,13 @@ class TransportsIT extends TwoPeers {
   @ParameterizedTest
   @ValueSource(strings = {"socket", "nio", "async", "netty-nio", "netty-epoll"})
   void whatWasSentOrdersItsReaderAndNothingElseDoes(String transport) throws Exception {
+    converse(peer("client"), peer("server"), transport);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"socket", "nio", "async", "netty-nio", "netty-epoll"})
+  void datagramsCarryTheSameCausesAsSharedMemory(String transport) throws Exception {
+    keepApart();
     converse(peer("client"), peer("server"), transport);
   }
 
@@ -48,7 +57,7 @@ class TransportsIT extends TwoPeers {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"socket", "nio", "netty-epoll"})
+  @ValueSource(strings = {"socket", "nio", "async", "netty-epoll"})
   void aNewerJdkCarriesCauses(String transport) throws Exception {
     Optional<Path> jdk;
     try (Stream<Path> all = Files.list(Jvm.OWN_JDK.getParent())) {
@@ -62,16 +71,29 @@ class TransportsIT extends TwoPeers {
   }
 
   private void converse(Jvm client, Jvm server, String transport) throws Exception {
-    join(client, server, transport);
+    server.does("take listen", "drop listen", "listen " + port + " " + transport);
+    server.does("take after-listen", "drop after-listen");
+    client.does("take connect", "drop connect");
+    join("line", client, port, server, port, transport);
+    client.does("take listen", "drop listen", "take after-listen", "drop after-listen");
+    server.does("take connect", "drop connect");
     exchange("new", client, server);
     handOver("shutdown", client, "shutdown line", server, "receive line 1");
     handOver("close", server, "close line", client, "receive line 1");
 
     join("line", client, port, server, port, transport);
     makeBusy(client, server);
-    server.does("udp " + port); // From here on, only frames can carry a stamp.
     exchange("busy", client, server);
-    assertOutcome(0, "new-after-large", "new-early", "busy-after-large", "busy-early");
+
+    server.does("take refusal", "drop refusal");
+    assertThat(client.ask("connect refused " + (port + 1) + " " + transport)).contains("refused");
+    client.does("take refusal");
+    var races =
+        new ArrayList<>(List.of("new-after-large", "new-early", "busy-after-large", "busy-early"));
+    if (!transport.equals("tls")) { // Its handshake follows the accept.
+      races.add("after-listen");
+    }
+    assertOutcome(1, races.toArray(String[]::new));
   }
 
   private static void exchange(String age, Jvm client, Jvm server) throws IOException {
@@ -87,7 +109,7 @@ class TransportsIT extends TwoPeers {
 
   @ParameterizedTest
   @ValueSource(strings = {"socket", "nio"})
-  void aBusyConnectionTellsExactlyWhatIsAvailable(String transport) throws Exception {
+  void bytesThatAreSeenToBeAvailableCarryTheirCauses(String transport) throws Exception {
     Jvm client = peer("client");
     Jvm server = peer("server");
     join(client, server, transport);

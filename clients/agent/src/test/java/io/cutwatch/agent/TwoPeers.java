@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.junit.TestRun;
 import io.cutwatch.launch.FreePorts;
+import io.cutwatch.probe.ProbeBuilder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -47,8 +48,16 @@ abstract class TwoPeers {
         - {lower: token, entry: program.Peer.drop, key: $1}
         """
                 .formatted(port, port + 1)
-            + (settings.contains("frames:") ? "" : "frames: true\n")
             + settings);
+  }
+
+  /** Leaves the peers only datagrams, as between hosts, by spoiling the memory that they share. */
+  void keepApart() throws IOException {
+    run.probe("test");
+    Path spool = Path.of(run.environment().get(ProbeBuilder.SPOOL_VARIABLE));
+    try (var runs = Files.newDirectoryStream(spool, "*.run")) {
+      Files.createFile(runs.iterator().next().resolve("agents"));
+    }
   }
 
   Jvm peer(String name) throws IOException {
@@ -74,7 +83,6 @@ abstract class TwoPeers {
     join("line", client, port, server, port, transport);
   }
 
-  /** Has the line take frames, if it can. */
   static void makeBusy(Jvm client, Jvm server) throws IOException {
     server.begin("pong line 200");
     client.does("ping line 200");

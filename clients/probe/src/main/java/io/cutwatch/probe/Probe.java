@@ -113,6 +113,12 @@ public interface Probe extends AutoCloseable {
   void acceptLostFromNowOn();
 
   /**
+   * For adapters that put {@link #acceptLost} off until the next change or stamp. A restart that
+   * continues this history starts with a doubt.
+   */
+  default void doubtAtRestart() {}
+
+  /**
    * For adapters: records a doubt at the sender. Call it before a signal leaves with no stamp, if
    * its receiver cannot tell. A match of what has ended here with a later start becomes a gap.
    */

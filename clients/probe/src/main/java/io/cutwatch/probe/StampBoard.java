@@ -1,5 +1,6 @@
 package io.cutwatch.probe;
 
+import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +44,14 @@ public interface StampBoard {
   /** Whether it is certain that nothing was ever put under this id on this host. */
   default boolean neverHad(long id) {
     return false;
+  }
+
+  /**
+   * For the Java agent alone: 4 MiB that this host's processes share, all zeros at first. Each call
+   * maps them anew. Null if there are none.
+   */
+  default @Nullable ByteBuffer agentsMemory() {
+    return null;
   }
 
   /** Has the probe accept the stamp, or record a doubt if it is not here. */

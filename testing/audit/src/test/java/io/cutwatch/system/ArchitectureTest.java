@@ -40,7 +40,7 @@ class ArchitectureTest {
     "shiviz,   model watch trace",
     "report,   model watch api",
     "launch,   model os wire api",
-    "agent,    model watch probe",
+    "agent,    model watch probe history",
     "verify,   model watch history api",
   })
   void aPartFollowsOnlyItsArrows(String part, String allowed) {
@@ -59,7 +59,8 @@ class ArchitectureTest {
   @CsvSource({
     "agent,         rules,",
     "agent,         flags,       rules hooks weaving",
-    "agent,         tcp,         rules hooks weaving",
+    "agent,         notices,     flags",
+    "agent,         tcp,         notices rules hooks weaving",
     "store,         disk,",
     "store,         bytes,",
     "store,         mirror,      disk bytes",

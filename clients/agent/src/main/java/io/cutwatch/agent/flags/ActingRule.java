@@ -8,7 +8,6 @@ import io.cutwatch.probe.Hold;
 import io.cutwatch.probe.Key;
 import java.lang.reflect.InvocationTargetException;
 import java.util.List;
-import java.util.Objects;
 import java.util.StringJoiner;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -36,15 +35,13 @@ final class ActingRule {
 
   /**
    * @param callsHolds takes a hold that must end with the present call
-   * @return whether it acted
    */
-  boolean act(Scene scene, List<Hold> callsHolds) {
+  void act(Scene scene, List<Hold> callsHolds) {
     try {
       FlagState state = flag.state();
-      if (state == null || !applies(scene)) {
-        return false;
+      if (state != null && applies(scene)) {
+        change(state, scene, callsHolds);
       }
-      change(state, scene, callsHolds);
     } catch (InvocationTargetException e) {
       flag.giveUp(rule, "a method of its path threw " + e.getCause());
     } catch (ReflectiveOperationException e) {
@@ -52,7 +49,6 @@ final class ActingRule {
     } catch (RuntimeException | Error e) {
       flag.giveUp(rule, "it met " + e);
     }
-    return true;
   }
 
   private boolean applies(Scene scene) throws ReflectiveOperationException {
@@ -68,10 +64,12 @@ final class ActingRule {
       throws ReflectiveOperationException {
     String key = key(scene);
     String note = note(scene);
+    long number = value == null ? 0 : value.numberIn(scene);
+    flag.listener.beforeChange();
     switch (rule.action()) {
       case RAISE -> state.raise(key, note);
       case LOWER, CLEAR -> state.end(key, note);
-      case GAUGE -> state.setGauge(key, Objects.requireNonNull(value).numberIn(scene), note);
+      case GAUGE -> state.setGauge(key, number, note);
       case MARK -> state.hold(key, note).close();
       case RELEASE -> state.release(key, note);
       case HOLD -> {
@@ -82,6 +80,7 @@ final class ActingRule {
         }
       }
     }
+    flag.listener.afterChange();
   }
 
   private String key(Scene scene) throws ReflectiveOperationException {

@@ -42,11 +42,8 @@ public final class RuleWeaver implements ClassFileTransformer {
         ofFields.stream().map(each -> each.rule.member().name()).collect(Collectors.toSet());
   }
 
-  /**
-   * @param onChange runs after a rule has acted
-   */
   public static void install(
-      Instrumentation jvm, List<Rule> rules, Probe probe, Runnable onChange) {
+      Instrumentation jvm, List<Rule> rules, Probe probe, ChangeListener listener) {
     Consumer<Class<?>> opener = type -> Weaving.open(jvm, type.getModule(), type.getPackageName());
     Map<List<Rule>, RuledFlag> flags = new HashMap<>();
     List<ActingRule> acting = new ArrayList<>();
@@ -54,10 +51,10 @@ public final class RuleWeaver implements ClassFileTransformer {
       RuledFlag flag =
           flags.computeIfAbsent(
               rules.stream().filter(rule::sharesFlagWith).toList(),
-              kin -> new RuledFlag(probe, kin));
+              kin -> new RuledFlag(probe, kin, listener));
       acting.add(new ActingRule(rule, flag, operand -> new Reading(operand, opener)));
     }
-    var weaver = new RuleWeaver(acting, new Sites(onChange));
+    var weaver = new RuleWeaver(acting, new Sites(listener));
     RuleHook.instance = weaver.sites;
     weaver.bindWaitingRules(new Weaving(ClassLoader.getSystemClassLoader()));
     jvm.addTransformer(weaver, true);

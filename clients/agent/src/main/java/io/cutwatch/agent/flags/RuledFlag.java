@@ -3,6 +3,7 @@ package io.cutwatch.agent.flags;
 import io.cutwatch.agent.rules.Action;
 import io.cutwatch.agent.rules.Rule;
 import io.cutwatch.agent.weaving.Console;
+import io.cutwatch.history.Caveats;
 import io.cutwatch.probe.Probe;
 import io.cutwatch.watch.FailedRule;
 import java.util.LinkedHashSet;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * one has failed: with only some of them it would be true at the wrong times.
  */
 final class RuledFlag {
+  final ChangeListener listener;
   private final Probe probe;
   private final Rule first;
   private final boolean isEverEnded;
@@ -22,7 +24,8 @@ final class RuledFlag {
   private volatile @Nullable FlagState state;
   private volatile boolean givenUp;
 
-  RuledFlag(Probe probe, List<Rule> rules) {
+  RuledFlag(Probe probe, List<Rule> rules, ChangeListener listener) {
+    this.listener = listener;
     this.probe = probe;
     first = rules.get(0);
     isEverEnded =
@@ -55,18 +58,20 @@ final class RuledFlag {
     return state;
   }
 
-  /** Gives every watch of the flag a gap. */
+  /** Gives every watch of the flag a gap, and keeps it from matching under {@code NOT}. */
   synchronized void giveUp(Rule rule, String cause) {
     if (givenUp) {
       return;
     }
     probe.flag(FailedRule.marker(rule.flag()));
+    probe.flag(Caveats.mayBeTrue(rule.flag())).set(true);
     givenUp = true;
     FlagState live = state;
     state = null;
     if (live != null) {
       live.endAll();
     }
+    listener.afterChange();
     Console.warn(rule.place() + ": " + cause + ", so " + rule.flag() + " is not recorded");
   }
 }

@@ -13,13 +13,13 @@ final class Sites extends RuleHook {
   private static final Object[] NO_ARGUMENTS = {};
 
   private final List<List<ActingRule>> sites = new CopyOnWriteArrayList<>();
-  private final Runnable onChange;
+  private final ChangeListener listener;
 
   /** True while a rule is acting, since a method that its path calls is no call of the program. */
   private final ThreadLocal<boolean[]> acting = ThreadLocal.withInitial(() -> new boolean[1]);
 
-  Sites(Runnable onChange) {
-    this.onChange = onChange;
+  Sites(ChangeListener listener) {
+    this.listener = listener;
   }
 
   synchronized int numberOf(List<ActingRule> rules) {
@@ -44,8 +44,9 @@ final class Sites extends RuleHook {
       @Nullable Throwable thrown,
       @Nullable Object entered) {
     if (entered instanceof List<?> holds) {
+      listener.beforeChange();
       holds.forEach(hold -> ((Hold) hold).close());
-      onChange.run();
+      listener.afterChange();
     }
     if (thrown == null) {
       act(site, Moment.RETURN, Moment.EXIT, new Scene(self, arguments, result));
@@ -69,8 +70,8 @@ final class Sites extends RuleHook {
       List<Hold> holds = new ArrayList<>(0);
       for (ActingRule each : sites.get(site)) {
         Moment due = each.rule.moment();
-        if ((due == moment || due == orMoment) && each.act(scene, holds)) {
-          onChange.run();
+        if (due == moment || due == orMoment) {
+          each.act(scene, holds);
         }
       }
       return holds;

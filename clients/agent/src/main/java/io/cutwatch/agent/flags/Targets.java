@@ -9,10 +9,14 @@ import io.cutwatch.agent.weaving.Weaving;
 import io.cutwatch.model.BadInputException;
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import net.bytebuddy.description.ModifierReviewable;
+import net.bytebuddy.description.NamedElement;
 import net.bytebuddy.description.field.FieldDescription;
 import net.bytebuddy.description.method.MethodDescription;
 import net.bytebuddy.description.type.TypeDefinition;
@@ -23,6 +27,8 @@ import org.jspecify.annotations.Nullable;
 final class Targets {
   private static final Set<String> INDIRECT_ACCESS =
       Set.of("newUpdater", "findVarHandle", "findStaticVarHandle", "objectFieldOffset");
+
+  private static final String ATOMICS = "java.util.concurrent.atomic.";
 
   private Targets() {}
 
@@ -38,7 +44,7 @@ final class Targets {
                         : method.getInternalName().equals(member.name()))
             .toList();
     if (namesakes.isEmpty()) {
-      throw new BadInputException(member.type() + " declares no method " + member.name());
+      throw missing(member, "method", type, TypeDefinition::getDeclaredMethods);
     }
     var fitting = namesakes.stream().filter(method -> takes(method, member.parameters())).toList();
     if (fitting.size() != 1) {
@@ -60,6 +66,26 @@ final class Targets {
     }
     checkThis(rule, method);
     return method;
+  }
+
+  private static BadInputException missing(
+      Member member,
+      String kind,
+      TypeDescription type,
+      Function<TypeDefinition, List<? extends NamedElement.WithRuntimeName>> members) {
+    String advice =
+        Stream.concat(
+                Stream.<TypeDefinition>iterate(
+                    type, Objects::nonNull, TypeDefinition::getSuperClass),
+                type.getInterfaces().stream())
+            .filter(
+                each ->
+                    members.apply(each).stream().anyMatch(it -> it.getName().equals(member.name())))
+            .findFirst()
+            .map(owner -> ", but inherits one from " + owner.asErasure().getName())
+            .orElse("");
+    return new BadInputException(
+        member.type() + " declares no " + kind + " " + member.name() + advice);
   }
 
   private static List<String> parameters(MethodDescription method) {
@@ -87,10 +113,13 @@ final class Targets {
     Member member = rule.member();
     var fields = type.getDeclaredFields().filter(named(member.name()));
     if (fields.isEmpty()) {
-      throw new BadInputException(member.type() + " declares no field " + member.name());
+      throw missing(member, "field", type, TypeDefinition::getDeclaredFields);
     }
     FieldDescription field = fields.getOnly();
     checkThis(rule, field);
+    if (field.isFinal() && field.getType().asErasure().getName().startsWith(ATOMICS)) {
+      throw new BadInputException(member + " is an atomic, so name a method that changes it");
+    }
     var constants = new ConstantPool(classes.files().locate(member.type()).resolve());
     if (constants.strings().contains(member.name())
         && constants.methods().stream().anyMatch(call -> INDIRECT_ACCESS.contains(call.name()))) {

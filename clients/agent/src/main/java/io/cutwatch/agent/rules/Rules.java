@@ -7,7 +7,6 @@ import java.util.List;
  * What a rules file says.
  *
  * @param ports the TCP ports whose connections carry causes
- * @param noticesPerSecond how many writes with no news may have a stamp sent for them
- * @param frames whether a busy connection may take its stamps into its stream
+ * @param noticesPerSecond how many writes with no news may have a datagram
  */
-public record Rules(List<Rule> rules, BitSet ports, int noticesPerSecond, boolean frames) {}
+public record Rules(List<Rule> rules, BitSet ports, int noticesPerSecond) {}

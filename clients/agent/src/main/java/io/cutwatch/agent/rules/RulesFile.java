@@ -22,7 +22,7 @@ public final class RulesFile {
   private static final int MAX_PORT = 65_535;
   private static final Pattern PORTS = Pattern.compile("([0-9]{1,5})(?: *- *([0-9]{1,5}))?");
   private static final String SHAPE =
-      "expected a map with `rules`, `ports`, `frames` or `notices-per-second`";
+      "expected a map with `rules`, `ports` or `notices-per-second`";
   private static final String RULE_SHAPE = "expected a list of rules, such as `- raise: leader`";
 
   private final String file;
@@ -33,13 +33,6 @@ public final class RulesFile {
 
   /** About 1% of a core. See journal/agent.md. */
   private int noticesPerSecond = 2000;
-
-  /**
-   * Frames cut a busy echo server's loss from 13-38% to 5-7%. They are off since they change the
-   * stream, and can still harm a program. Turn them on where notices cost too much, for a program
-   * that docs/agent.md does not rule out. See journal/agent.md.
-   */
-  private boolean frames;
 
   private RulesFile(String file, YamlEvents events) {
     this.file = file;
@@ -76,7 +69,7 @@ public final class RulesFile {
       throw InputFiles.refusal(file, 1, "there are no rules and no ports");
     }
     rules.forEach(this::checkAgainstOthers);
-    return new Rules(List.copyOf(rules), ports, noticesPerSecond, frames);
+    return new Rules(List.copyOf(rules), ports, noticesPerSecond);
   }
 
   /** Gives each name of a map, with its line, to a reader of its value. */
@@ -97,7 +90,6 @@ public final class RulesFile {
           Entry.read(file, line, name, events).each(RulesFile::ports).forEach(ports::or);
       case "notices-per-second" ->
           noticesPerSecond = Entry.read(file, line, name, events).one(RulesFile::rate);
-      case "frames" -> frames = Entry.read(file, line, name, events).one(RulesFile::truth);
       default -> throw InputFiles.refusal(file, line, SHAPE + ", not `" + name + "`");
     }
   }
@@ -133,13 +125,6 @@ public final class RulesFile {
     var some = new BitSet();
     some.set(first, last + 1);
     return some;
-  }
-
-  private static boolean truth(String text) {
-    if (!text.matches("true|True|TRUE|false|False|FALSE")) {
-      throw new BadInputException("expected true or false, not `" + text + "`");
-    }
-    return Boolean.parseBoolean(text);
   }
 
   private static int rate(String text) {

@@ -1,33 +1,25 @@
 package io.cutwatch.agent.tcp;
 
 import io.cutwatch.agent.hooks.SocketHook;
-import java.io.IOException;
 import java.lang.annotation.Retention;
 import java.lang.annotation.RetentionPolicy;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
 import java.nio.ByteBuffer;
-import java.nio.channels.Channel;
+import net.bytebuddy.asm.Advice.AllArguments;
 import net.bytebuddy.asm.Advice.Argument;
 import net.bytebuddy.asm.Advice.Enter;
 import net.bytebuddy.asm.Advice.FieldValue;
 import net.bytebuddy.asm.Advice.OnMethodEnter;
 import net.bytebuddy.asm.Advice.OnMethodExit;
-import net.bytebuddy.asm.Advice.OnNonDefaultValue;
 import net.bytebuddy.asm.Advice.Return;
 import net.bytebuddy.asm.Advice.This;
 import net.bytebuddy.asm.Advice.Thrown;
+import org.jspecify.annotations.Nullable;
 
 /** The code that is copied into the JDK's sockets, and into Netty's native ones. */
-@SuppressWarnings("UnusedVariable") // An assignment to a parameter changes the woven method's.
 final class SocketAdvice {
-  /** A state of {@code NioSocketImpl}. */
-  private static final int CONNECTED = 3;
-
-  /** A bit of the state of Netty's descriptor. */
-  private static final int CLOSED = 1;
-
   private SocketAdvice() {}
 
   /** The method's argument that is a descriptor of the JDK, or else the object itself. */
@@ -35,114 +27,92 @@ final class SocketAdvice {
   @interface Descriptor {}
 
   interface Read {
-    @OnMethodEnter(skipOn = OnNonDefaultValue.class)
-    static long enter(@Descriptor Object socket, @Argument(1) long at, @Argument(2) int count)
-        throws IOException {
-      return SocketHook.instance.beforeRead(socket, at, count);
-    }
-  }
-
-  interface ScatteringRead {
-    @OnMethodEnter(skipOn = OnNonDefaultValue.class)
-    static long enter(@Descriptor Object socket, @Argument(1) long at, @Argument(2) int count)
-        throws IOException {
-      return SocketHook.instance.beforeScatteringRead(socket, at, count);
+    @OnMethodExit(onThrowable = Throwable.class)
+    static void exit(@Descriptor Object socket, @Return long count, @Thrown Throwable thrown) {
+      SocketHook.instance.afterRead(socket, count, thrown);
     }
   }
 
   interface Write {
-    @OnMethodEnter(skipOn = OnNonDefaultValue.class)
-    static long enter(@Descriptor Object socket, @Argument(1) long at, @Argument(2) int count)
-        throws IOException {
-      return SocketHook.instance.beforeWrite(socket, at, count);
+    @OnMethodEnter
+    static @Nullable Object enter(@Descriptor Object socket, @Argument(2) int length) {
+      return SocketHook.instance.beforeWrite(socket, length);
     }
   }
 
   interface GatheringWrite {
-    @OnMethodEnter(skipOn = OnNonDefaultValue.class)
-    static long enter(@Descriptor Object socket, @Argument(1) long at, @Argument(2) int count)
-        throws IOException {
-      return SocketHook.instance.beforeGatheringWrite(socket, at, count);
+    @OnMethodEnter
+    static @Nullable Object enter(
+        @Descriptor Object socket, @Argument(1) long parts, @Argument(2) int count) {
+      return SocketHook.instance.beforeWrite(socket, parts, count);
     }
   }
 
-  interface AfterRead {
-    @OnMethodExit(onThrowable = Throwable.class)
-    static void exit(
-        @Descriptor Object socket,
-        @Enter long instead,
-        @Return(readOnly = false) int count,
-        @Thrown Throwable thrown) {
-      count = (int) SocketHook.instance.afterRead(socket, instead, count, thrown);
-    }
-  }
-
-  interface AfterLongRead {
-    @OnMethodExit(onThrowable = Throwable.class)
-    static void exit(
-        @Descriptor Object socket,
-        @Enter long instead,
-        @Return(readOnly = false) long count,
-        @Thrown Throwable thrown) {
-      count = SocketHook.instance.afterRead(socket, instead, count, thrown);
+  interface SendFile {
+    @OnMethodEnter
+    static @Nullable Object enter(@Descriptor Object socket, @Argument(1) int length) {
+      return SocketHook.instance.beforeWrite(socket, length);
     }
   }
 
   interface AfterWrite {
     @OnMethodExit(onThrowable = Throwable.class)
-    static void exit(
-        @Descriptor Object socket,
-        @Enter long instead,
-        @Return(readOnly = false) int count,
-        @Thrown Throwable thrown) {
-      count = (int) SocketHook.instance.afterWrite(socket, instead, count, thrown);
+    static void exit(@Enter Object entered, @Return long count, @Thrown Throwable thrown) {
+      SocketHook.instance.afterWrite(entered, count, thrown);
     }
   }
 
-  interface AfterLongWrite {
-    @OnMethodExit(onThrowable = Throwable.class)
-    static void exit(
-        @Descriptor Object socket,
-        @Enter long instead,
-        @Return(readOnly = false) long count,
-        @Thrown Throwable thrown) {
-      count = SocketHook.instance.afterWrite(socket, instead, count, thrown);
-    }
-  }
-
-  /** The descriptor may be a file's. Only a socket has an address, and so a named port. */
-  interface SendFile {
+  interface UrgentWrite {
     @OnMethodEnter
-    static long enter(@Descriptor Object socket, @Argument(value = 1, readOnly = false) int length)
-        throws IOException {
-      length = (int) SocketHook.instance.beforeSendFile(socket, length);
-      return 0;
+    static void enter(@FieldValue("fd") Object socket) {
+      SocketHook.instance.beforeUrgentWrite(socket);
     }
   }
 
   interface Available {
     @OnMethodExit
-    static void exit(@FieldValue("fd") Object socket, @Return(readOnly = false) int count)
-        throws IOException {
-      count = SocketHook.instance.afterAvailable(socket, count);
-    }
-  }
-
-  /** Urgent bytes then come in the stream, and their writer does not count them. */
-  interface UrgentInline {
-    @OnMethodEnter
-    static void enter(@Argument(0) boolean isOn) {
-      if (isOn) {
-        SocketHook.instance.forbidFrames();
-      }
+    static void exit(@FieldValue("fd") Object socket, @Return int count) {
+      SocketHook.instance.afterAvailable(socket, count);
     }
   }
 
   interface Connect {
     @OnMethodEnter
-    static void enter(
-        @Argument(1) Object socket, @Argument(2) InetAddress host, @Argument(3) int port) {
-      SocketHook.instance.beforeConnect(socket, new InetSocketAddress(host, port));
+    static @Nullable Object enter(
+        @Descriptor Object socket, @Argument(2) InetAddress host, @Argument(3) int port) {
+      return SocketHook.instance.beforeConnect(socket, new InetSocketAddress(host, port));
+    }
+  }
+
+  interface AfterConnect {
+    @OnMethodExit(onThrowable = Throwable.class)
+    static void exit(
+        @Descriptor Object socket,
+        @Enter Object entered,
+        @Return int status,
+        @Thrown Throwable thrown) {
+      SocketHook.instance.afterConnect(socket, entered, status > 0, thrown);
+    }
+  }
+
+  interface FinishConnect {
+    @OnMethodExit(onThrowable = Throwable.class)
+    static void exit(@Descriptor Object socket, @Return boolean isDone, @Thrown Throwable thrown) {
+      SocketHook.instance.afterFinishConnect(socket, isDone, thrown);
+    }
+  }
+
+  interface Connected {
+    @OnMethodEnter
+    static void enter(@FieldValue("fd") Object socket) {
+      SocketHook.instance.afterFinishConnect(socket, true, null);
+    }
+  }
+
+  interface Accept {
+    @OnMethodExit
+    static void exit(@Argument(0) Object accepted) {
+      SocketHook.instance.afterAccept(accepted);
     }
   }
 
@@ -163,131 +133,60 @@ final class SocketAdvice {
     }
   }
 
-  // A closed socket keeps its descriptor's number, which may by now be another's.
-
-  interface SocketShutdown {
+  interface Shutdown {
     @OnMethodEnter
-    static void enter(@FieldValue("fd") Object socket, @FieldValue("state") int state) {
-      if (state == CONNECTED) {
-        SocketHook.instance.beforeShutdownOutput(socket);
-      }
+    static void enter(@FieldValue("fd") Object socket) {
+      SocketHook.instance.beforeShutdownOutput(socket);
     }
   }
 
-  interface SocketClose {
-    @OnMethodEnter
-    static void enter(@FieldValue("fd") Object socket, @FieldValue("state") int state) {
-      if (state == CONNECTED) {
-        SocketHook.instance.beforeClose(socket);
-      }
-    }
-  }
-
-  interface ChannelShutdown {
-    @OnMethodEnter
-    static void enter(@This Channel channel, @FieldValue("fd") Object socket) {
-      if (channel.isOpen()) {
-        SocketHook.instance.beforeShutdownOutput(socket);
-      }
-    }
-  }
-
-  /** For methods that the JDK calls only once. */
-  interface ChannelClose {
+  interface Close {
     @OnMethodEnter
     static void enter(@FieldValue("fd") Object socket) {
       SocketHook.instance.beforeClose(socket);
     }
   }
 
-  interface NettyRead {
-    @OnMethodEnter(skipOn = OnNonDefaultValue.class)
-    static long enter(
-        @Descriptor Object socket, @Argument(0) long at, @Argument(1) int from, @Argument(2) int to)
-        throws IOException {
-      return SocketHook.instance.beforeRead(socket, at + from, to - from);
-    }
-  }
-
-  interface NettyBufferRead {
-    @OnMethodEnter(skipOn = OnNonDefaultValue.class)
-    static long enter(
-        @Descriptor Object socket,
-        @Argument(0) ByteBuffer buffer,
-        @Argument(1) int from,
-        @Argument(2) int to)
-        throws IOException {
-      return SocketHook.instance.beforeRead(
-          socket, SocketHook.instance.addressOf(buffer) + from, to - from);
-    }
-  }
-
   interface NettyWrite {
-    @OnMethodEnter(skipOn = OnNonDefaultValue.class)
-    static long enter(
-        @Descriptor Object socket, @Argument(0) long at, @Argument(1) int from, @Argument(2) int to)
-        throws IOException {
-      return SocketHook.instance.beforeWrite(socket, at + from, to - from);
-    }
-  }
-
-  interface NettyBufferWrite {
-    @OnMethodEnter(skipOn = OnNonDefaultValue.class)
-    static long enter(
-        @Descriptor Object socket,
-        @Argument(0) ByteBuffer buffer,
-        @Argument(1) int from,
-        @Argument(2) int to)
-        throws IOException {
-      return SocketHook.instance.beforeWrite(
-          socket, SocketHook.instance.addressOf(buffer) + from, to - from);
+    @OnMethodEnter
+    static @Nullable Object enter(
+        @Descriptor Object socket, @Argument(1) int from, @Argument(2) int to) {
+      return SocketHook.instance.beforeWrite(socket, to - from);
     }
   }
 
   interface NettyGatheringWrite {
-    @OnMethodEnter(skipOn = OnNonDefaultValue.class)
-    static long enter(@Descriptor Object socket, @Argument(0) long at, @Argument(1) int count)
-        throws IOException {
-      return SocketHook.instance.beforeGatheringWrite(socket, at, count);
+    @OnMethodEnter
+    static @Nullable Object enter(
+        @Descriptor Object socket, @Argument(0) long parts, @Argument(1) int count) {
+      return SocketHook.instance.beforeWrite(socket, parts, count);
     }
   }
 
   interface NettyBuffersWrite {
-    @OnMethodEnter(skipOn = OnNonDefaultValue.class)
-    static long enter(
+    @OnMethodEnter
+    static @Nullable Object enter(
         @Descriptor Object socket,
         @Argument(0) ByteBuffer[] buffers,
         @Argument(1) int first,
-        @Argument(2) int count)
-        throws IOException {
+        @Argument(2) int count) {
       return SocketHook.instance.beforeWrite(socket, buffers, first, count);
     }
   }
 
   interface NettySendFile {
     @OnMethodEnter
-    static long enter(@This Object socket, @Argument(value = 3, readOnly = false) long length)
-        throws IOException {
-      length = SocketHook.instance.beforeSendFile(socket, length);
-      return 0;
+    static @Nullable Object enter(@This Object socket, @Argument(3) long length) {
+      return SocketHook.instance.beforeWrite(socket, length);
     }
   }
 
-  /** Bytes that go with the handshake are not counted. */
+  /** Such a write takes the place of a connect. */
   interface NettyFastOpen {
     @OnMethodEnter
-    static void enter(@Argument(5) boolean isFastOpen) {
-      if (isFastOpen) {
-        SocketHook.instance.forbidFrames();
-      }
-    }
-  }
-
-  interface NettyGatheringFastOpen {
-    @OnMethodEnter
-    static void enter(@Argument(4) boolean isFastOpen) {
-      if (isFastOpen) {
-        SocketHook.instance.forbidFrames();
+    static void enter(@AllArguments Object[] arguments) {
+      if (Boolean.TRUE.equals(arguments[arguments.length - 1])) {
+        SocketHook.instance.goBlind("it uses TCP Fast Open");
       }
     }
   }
@@ -301,8 +200,28 @@ final class SocketAdvice {
 
   interface NettyConnect {
     @OnMethodEnter
-    static void enter(@This Object socket, @Argument(0) SocketAddress remote) {
-      SocketHook.instance.beforeConnect(socket, remote);
+    static @Nullable Object enter(@This Object socket, @Argument(0) SocketAddress remote) {
+      return SocketHook.instance.beforeConnect(socket, remote);
+    }
+  }
+
+  interface AfterNettyConnect {
+    @OnMethodExit(onThrowable = Throwable.class)
+    static void exit(
+        @Descriptor Object socket,
+        @Enter Object entered,
+        @Return boolean isDone,
+        @Thrown Throwable thrown) {
+      SocketHook.instance.afterConnect(socket, entered, isDone, thrown);
+    }
+  }
+
+  interface NettyAccept {
+    @OnMethodExit
+    static void exit(@Return int number) {
+      if (number >= 0) {
+        SocketHook.instance.afterAccept(number);
+      }
     }
   }
 
@@ -315,9 +234,8 @@ final class SocketAdvice {
 
   interface NettyShutdown {
     @OnMethodEnter
-    static void enter(
-        @This Object socket, @Argument(1) boolean output, @FieldValue("state") int state) {
-      if (output && (state & CLOSED) == 0) {
+    static void enter(@This Object socket, @Argument(1) boolean output) {
+      if (output) {
         SocketHook.instance.beforeShutdownOutput(socket);
       }
     }
@@ -325,10 +243,8 @@ final class SocketAdvice {
 
   interface NettyClose {
     @OnMethodEnter
-    static void enter(@This Object socket, @FieldValue("state") int state) {
-      if ((state & CLOSED) == 0) {
-        SocketHook.instance.beforeClose(socket);
-      }
+    static void enter(@This Object socket) {
+      SocketHook.instance.beforeClose(socket);
     }
   }
 }

@@ -2,42 +2,40 @@ package io.cutwatch.agent.tcp;
 
 import static net.bytebuddy.matcher.ElementMatchers.isNative;
 import static net.bytebuddy.matcher.ElementMatchers.named;
+import static net.bytebuddy.matcher.ElementMatchers.namedOneOf;
 import static net.bytebuddy.matcher.ElementMatchers.not;
 import static net.bytebuddy.matcher.ElementMatchers.takesArguments;
 
 import io.cutwatch.agent.hooks.SocketHook;
+import io.cutwatch.agent.notices.Network;
 import io.cutwatch.agent.rules.Rules;
-import io.cutwatch.agent.tcp.SocketAdvice.AfterLongRead;
-import io.cutwatch.agent.tcp.SocketAdvice.AfterLongWrite;
-import io.cutwatch.agent.tcp.SocketAdvice.AfterRead;
+import io.cutwatch.agent.tcp.SocketAdvice.Accept;
+import io.cutwatch.agent.tcp.SocketAdvice.AfterConnect;
+import io.cutwatch.agent.tcp.SocketAdvice.AfterNettyConnect;
 import io.cutwatch.agent.tcp.SocketAdvice.AfterWrite;
 import io.cutwatch.agent.tcp.SocketAdvice.Available;
 import io.cutwatch.agent.tcp.SocketAdvice.Bind;
-import io.cutwatch.agent.tcp.SocketAdvice.ChannelClose;
-import io.cutwatch.agent.tcp.SocketAdvice.ChannelShutdown;
+import io.cutwatch.agent.tcp.SocketAdvice.Close;
 import io.cutwatch.agent.tcp.SocketAdvice.Connect;
+import io.cutwatch.agent.tcp.SocketAdvice.Connected;
 import io.cutwatch.agent.tcp.SocketAdvice.DatagramBind;
+import io.cutwatch.agent.tcp.SocketAdvice.FinishConnect;
 import io.cutwatch.agent.tcp.SocketAdvice.GatheringWrite;
-import io.cutwatch.agent.tcp.SocketAdvice.NettyBufferRead;
-import io.cutwatch.agent.tcp.SocketAdvice.NettyBufferWrite;
+import io.cutwatch.agent.tcp.SocketAdvice.NettyAccept;
 import io.cutwatch.agent.tcp.SocketAdvice.NettyBuffersWrite;
 import io.cutwatch.agent.tcp.SocketAdvice.NettyClose;
 import io.cutwatch.agent.tcp.SocketAdvice.NettyConnect;
 import io.cutwatch.agent.tcp.SocketAdvice.NettyFastOpen;
-import io.cutwatch.agent.tcp.SocketAdvice.NettyGatheringFastOpen;
 import io.cutwatch.agent.tcp.SocketAdvice.NettyGatheringWrite;
 import io.cutwatch.agent.tcp.SocketAdvice.NettyListen;
-import io.cutwatch.agent.tcp.SocketAdvice.NettyRead;
 import io.cutwatch.agent.tcp.SocketAdvice.NettySendFile;
 import io.cutwatch.agent.tcp.SocketAdvice.NettyShutdown;
 import io.cutwatch.agent.tcp.SocketAdvice.NettySplice;
 import io.cutwatch.agent.tcp.SocketAdvice.NettyWrite;
 import io.cutwatch.agent.tcp.SocketAdvice.Read;
-import io.cutwatch.agent.tcp.SocketAdvice.ScatteringRead;
 import io.cutwatch.agent.tcp.SocketAdvice.SendFile;
-import io.cutwatch.agent.tcp.SocketAdvice.SocketClose;
-import io.cutwatch.agent.tcp.SocketAdvice.SocketShutdown;
-import io.cutwatch.agent.tcp.SocketAdvice.UrgentInline;
+import io.cutwatch.agent.tcp.SocketAdvice.Shutdown;
+import io.cutwatch.agent.tcp.SocketAdvice.UrgentWrite;
 import io.cutwatch.agent.tcp.SocketAdvice.Write;
 import io.cutwatch.agent.weaving.Weaving;
 import io.cutwatch.probe.Probe;
@@ -49,7 +47,6 @@ import java.security.ProtectionDomain;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.atomic.AtomicBoolean;
 import net.bytebuddy.asm.Advice;
 import net.bytebuddy.asm.Advice.OffsetMapping.Target.ForVariable;
 import net.bytebuddy.asm.AsmVisitorWrapper;
@@ -61,6 +58,12 @@ import org.jspecify.annotations.Nullable;
 /** Weaves the hooks in where sockets call the kernel, which is beneath TLS and every buffer. */
 public final class SocketWeaver implements ClassFileTransformer {
   private static final String JDK = "sun.nio.ch.";
+  private static final String ASYNCHRONOUS_SERVER = JDK + "UnixAsynchronousServerSocketChannelImpl";
+  private static final String ASYNCHRONOUS_SOCKET = JDK + "UnixAsynchronousSocketChannelImpl";
+
+  /** The second is its name in newer JDKs. */
+  private static final ElementMatcher<MethodDescription> SEND_FILE =
+      namedOneOf("transferToDirectlyInternal", "transferToFileDescriptor");
 
   // Libraries often have a copy of Netty in a package of their own.
   private static final String NETTY_DESCRIPTOR = ".channel.unix.FileDescriptor";
@@ -93,22 +96,18 @@ public final class SocketWeaver implements ClassFileTransformer {
     this.sockets = sockets;
   }
 
-  public static void install(Instrumentation jvm, Rules rules, Probe probe, News news) {
-    for (String name : List.of("java.io", "sun.nio.ch", "java.nio")) {
+  public static Network install(Instrumentation jvm, Rules rules, Probe probe) {
+    for (String name : List.of("java.io", "java.net", "java.nio", "sun.nio.ch")) {
       Weaving.open(jvm, Object.class.getModule(), name);
     }
-    var budget = new Budget(rules.noticesPerSecond(), System.nanoTime());
-    var sockets =
-        new Sockets(
-            rules.ports(),
-            new Connection.Shared(probe, news, budget, new AtomicBoolean(rules.frames())));
+    var network = new Network(probe, rules.noticesPerSecond(), new Machine());
+    var sockets = new Sockets(rules.ports(), network);
     SocketHook.instance = sockets;
     try {
       MethodHandles.lookup().ensureInitialized(Descriptors.class);
-      MethodHandles.lookup().ensureInitialized(JdkStream.class);
     } catch (IllegalAccessException | LinkageError e) {
       sockets.goBlind("this JDK's sockets are unknown: " + e.getCause());
-      return;
+      return network;
     }
     var weaver = new SocketWeaver(sockets);
     // A class that is loaded while a transformer runs is not shown to it, so load them all first.
@@ -123,62 +122,62 @@ public final class SocketWeaver implements ClassFileTransformer {
     }
     jvm.addTransformer(weaver, true);
     Weaving.reweave(jvm, name -> !weaver.patchesOf(name).isEmpty());
+    return network;
   }
 
   private static List<Patch> patches() {
-    // The second is its name in newer JDKs.
-    var sendFile =
-        named("transferToDirectlyInternal")
-            .<MethodDescription>or(named("transferToFileDescriptor"));
     return List.of(
-        new Patch(JDK + "SocketDispatcher", named("read"), Read.class, AfterRead.class),
-        new Patch(
-            JDK + "SocketDispatcher", named("readv"), ScatteringRead.class, AfterLongRead.class),
+        new Patch(JDK + "SocketDispatcher", namedOneOf("read", "readv"), Read.class),
         new Patch(JDK + "SocketDispatcher", named("write"), Write.class, AfterWrite.class),
         new Patch(
-            JDK + "SocketDispatcher", named("writev"), GatheringWrite.class, AfterLongWrite.class),
-        new Patch(JDK + "FileChannelImpl", sendFile, SendFile.class, AfterLongWrite.class),
-        new Patch(JDK + "NioSocketImpl", named("available"), Available.class),
-        new Patch(JDK + "SocketChannelImpl", named("available"), Available.class),
-        new Patch(JDK + "SocketAdaptor", named("setOOBInline"), UrgentInline.class),
-        new Patch("java.net.Socket", named("setOOBInline"), UrgentInline.class),
-        new Patch(JDK + "Net", taking("connect", 4), Connect.class),
+            JDK + "SocketDispatcher", named("writev"), GatheringWrite.class, AfterWrite.class),
+        new Patch(JDK + "FileChannelImpl", SEND_FILE, SendFile.class, AfterWrite.class),
+        new Patch(JDK + "Net", taking("connect", 4), Connect.class, AfterConnect.class),
+        new Patch(JDK + "Net", named("pollConnectNow"), FinishConnect.class),
         new Patch(JDK + "Net", taking("bind", 4), Bind.class),
         new Patch(JDK + "DatagramChannelImpl", named("bind"), DatagramBind.class),
-        new Patch(JDK + "NioSocketImpl", named("shutdownOutput"), SocketShutdown.class),
-        new Patch(JDK + "NioSocketImpl", named("close"), SocketClose.class),
-        new Patch(JDK + "SocketChannelImpl", named("shutdownOutput"), ChannelShutdown.class),
+        new Patch(JDK + "NioSocketImpl", named("accept"), Accept.class),
+        new Patch(JDK + "NioSocketImpl", named("available"), Available.class),
+        new Patch(JDK + "NioSocketImpl", named("sendUrgentData"), UrgentWrite.class),
+        new Patch(JDK + "NioSocketImpl", named("shutdownOutput"), Shutdown.class),
+        new Patch(JDK + "NioSocketImpl", named("close"), Close.class),
+        new Patch(JDK + "ServerSocketChannelImpl", named("finishAccept"), Accept.class),
+        new Patch(JDK + "SocketChannelImpl", named("available"), Available.class),
+        new Patch(JDK + "SocketChannelImpl", named("sendOutOfBandData"), UrgentWrite.class),
+        new Patch(JDK + "SocketChannelImpl", named("shutdownOutput"), Shutdown.class),
+        new Patch(JDK + "SocketChannelImpl", named("implCloseSelectableChannel"), Close.class),
+        new Patch(JDK + "AsynchronousSocketChannelImpl", named("shutdownOutput"), Shutdown.class),
+        new Patch(ASYNCHRONOUS_SERVER, named("finishAccept"), Accept.class),
+        new Patch(ASYNCHRONOUS_SOCKET, named("setConnected"), Connected.class),
+        new Patch(ASYNCHRONOUS_SOCKET, named("implClose"), Close.class),
+        new Patch(NETTY_DESCRIPTOR, namedOneOf("read", "readAddress"), Read.class),
         new Patch(
-            JDK + "SocketChannelImpl", named("implCloseSelectableChannel"), ChannelClose.class),
-        new Patch(
-            JDK + "AsynchronousSocketChannelImpl", named("shutdownOutput"), ChannelShutdown.class),
-        new Patch(
-            JDK + "UnixAsynchronousSocketChannelImpl", named("implClose"), ChannelClose.class),
-        new Patch(NETTY_DESCRIPTOR, named("read"), NettyBufferRead.class, AfterRead.class),
-        new Patch(NETTY_DESCRIPTOR, named("readAddress"), NettyRead.class, AfterRead.class),
-        new Patch(NETTY_DESCRIPTOR, named("write"), NettyBufferWrite.class, AfterWrite.class),
-        new Patch(NETTY_DESCRIPTOR, named("writeAddress"), NettyWrite.class, AfterWrite.class),
-        new Patch(NETTY_DESCRIPTOR, named("writev"), NettyBuffersWrite.class, AfterLongWrite.class),
+            NETTY_DESCRIPTOR,
+            namedOneOf("write", "writeAddress"),
+            NettyWrite.class,
+            AfterWrite.class),
+        new Patch(NETTY_DESCRIPTOR, named("writev"), NettyBuffersWrite.class, AfterWrite.class),
         new Patch(
             NETTY_DESCRIPTOR,
             named("writevAddresses"),
             NettyGatheringWrite.class,
-            AfterLongWrite.class),
+            AfterWrite.class),
         new Patch(NETTY_DESCRIPTOR, named("close"), NettyClose.class),
-        new Patch(NETTY_SOCKET, named("recv"), NettyBufferRead.class, AfterRead.class),
-        new Patch(NETTY_SOCKET, named("recvAddress"), NettyRead.class, AfterRead.class),
-        new Patch(NETTY_SOCKET, named("send"), NettyBufferWrite.class, AfterWrite.class),
-        new Patch(NETTY_SOCKET, named("sendAddress"), NettyWrite.class, AfterWrite.class),
-        new Patch(NETTY_EPOLL_CHANNEL, named("spliceTo"), NettySplice.class),
-        new Patch(NETTY_SOCKET, taking("sendTo", 6), NettyFastOpen.class),
-        new Patch(NETTY_SOCKET, taking("sendToAddress", 6), NettyFastOpen.class),
-        new Patch(NETTY_SOCKET, taking("sendToAddresses", 5), NettyGatheringFastOpen.class),
-        new Patch(NETTY_SOCKET, named("connect"), NettyConnect.class),
+        new Patch(NETTY_SOCKET, namedOneOf("recv", "recvAddress"), Read.class),
+        new Patch(
+            NETTY_SOCKET, namedOneOf("send", "sendAddress"), NettyWrite.class, AfterWrite.class),
+        new Patch(
+            NETTY_SOCKET,
+            namedOneOf("sendTo", "sendToAddress", "sendToAddresses"),
+            NettyFastOpen.class),
+        new Patch(NETTY_SOCKET, named("connect"), NettyConnect.class, AfterNettyConnect.class),
+        new Patch(NETTY_SOCKET, named("finishConnect"), FinishConnect.class),
         new Patch(NETTY_SOCKET, named("bind"), DatagramBind.class),
         new Patch(NETTY_SOCKET, named("listen"), NettyListen.class),
+        new Patch(NETTY_SOCKET, named("accept"), NettyAccept.class),
         new Patch(NETTY_SOCKET, taking("shutdown", 2), NettyShutdown.class),
-        new Patch(
-            NETTY_LINUX_SOCKET, named("sendFile"), NettySendFile.class, AfterLongWrite.class));
+        new Patch(NETTY_EPOLL_CHANNEL, named("spliceTo"), NettySplice.class),
+        new Patch(NETTY_LINUX_SOCKET, named("sendFile"), NettySendFile.class, AfterWrite.class));
   }
 
   private static ElementMatcher<MethodDescription> taking(String name, int arguments) {

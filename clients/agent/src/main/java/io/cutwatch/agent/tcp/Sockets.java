@@ -1,251 +1,230 @@
 package io.cutwatch.agent.tcp;
 
 import io.cutwatch.agent.hooks.SocketHook;
-import io.cutwatch.agent.tcp.SocketTable.Slot;
-import io.cutwatch.agent.weaving.Console;
-import java.io.FileDescriptor;
-import java.io.IOException;
+import io.cutwatch.agent.notices.Connection;
+import io.cutwatch.agent.notices.Network;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
+import java.net.SocketImpl;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.BitSet;
-import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Takes every socket's calls to its connection. Only the kernel's errors reach the program. */
+/** Takes every socket's calls to its connection. It changes none, and throws nothing. */
 final class Sockets extends SocketHook {
-  private final BitSet ports;
-  private final Connection.Shared shared;
-  private final Mailboxes mailboxes;
-  private final SocketTable table;
-  private volatile boolean isBlind;
+  private static final long CATCH_UP_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
-  Sockets(BitSet ports, Connection.Shared shared) {
+  private final BitSet ports;
+  private final Network network;
+  private final SocketTable table = new SocketTable();
+  private final AtomicBoolean hasThread = new AtomicBoolean();
+
+  private interface Work {
+    void run() throws Throwable;
+  }
+
+  Sockets(BitSet ports, Network network) {
     this.ports = ports;
-    this.shared = shared;
-    mailboxes = new Mailboxes(shared.probe().runId());
-    table = new SocketTable(ports, shared, mailboxes);
+    this.network = network;
   }
 
   @Override
   public void goBlind(Object cause) {
-    forbidFrames();
-    shared.probe().acceptLostFromNowOn();
-    if (!isBlind) {
-      isBlind = true;
-      Console.warn("some TCP cannot be followed, so this process has doubts: " + cause);
+    network.goBlind(cause);
+  }
+
+  private void guard(Work work) {
+    try {
+      work.run();
+    } catch (Throwable e) {
+      goBlind(e);
+    }
+  }
+
+  private void tell(Object socket, Consumer<Connection> what) {
+    guard(
+        () -> {
+          Connection connection = table.get(socket);
+          if (connection != null) {
+            what.accept(connection);
+          }
+        });
+  }
+
+  private boolean isNamed(int number, InetSocketAddress server) throws Throwable {
+    if (server.isUnresolved() || !ports.get(server.getPort()) || !Descriptors.isTcp(number)) {
+      return false;
+    }
+    if (!hasThread.get() && !hasThread.getAndSet(true)) {
+      var thread = new Thread(null, this::catchUpForEver, "cutwatch-agent", 0, false);
+      thread.setContextClassLoader(null);
+      thread.setDaemon(true);
+      thread.start();
+    }
+    return true;
+  }
+
+  private void catchUpForEver() {
+    while (!Thread.currentThread().isInterrupted()) {
+      LockSupport.parkNanos(CATCH_UP_NANOS);
+      guard(network::catchUp);
     }
   }
 
   @Override
   public void beforeListen(Object socket) {
-    try {
-      InetSocketAddress local = Descriptors.local(socket);
-      if (local != null && ports.get(local.getPort())) {
-        mailboxes.serve(local);
-      }
-    } catch (Throwable e) {
-      goBlind(e);
-    }
+    guard(
+        () -> {
+          int number = Descriptors.number(socket);
+          InetSocketAddress local = Descriptors.local(number);
+          if (local != null && isNamed(number, local)) {
+            network.beforeListen(local);
+          }
+        });
   }
 
   @Override
   public void beforeDatagramBind(@Nullable SocketAddress address) {
     if (address instanceof InetSocketAddress wanted && !wanted.isUnresolved()) {
-      mailboxes.giveWay(wanted);
+      guard(() -> network.beforeDatagramBind(wanted));
     }
   }
 
   @Override
-  public void beforeConnect(Object socket, SocketAddress remote) {
+  public void afterAccept(Object accepted) {
+    guard(
+        () -> {
+          Object socket = accepted instanceof SocketImpl impl ? Descriptors.ofJdk(impl) : accepted;
+          int number = socket instanceof Integer given ? given : Descriptors.number(socket);
+          InetSocketAddress local = Descriptors.local(number);
+          if (local != null && isNamed(number, local)) {
+            Connection connection = network.accepted(local, Descriptors.remote(number));
+            table.put(number, socket instanceof Integer ? null : socket, connection);
+          }
+        });
+  }
+
+  @Override
+  public @Nullable Object beforeConnect(Object socket, SocketAddress remote) {
     try {
-      table.beforeConnect(socket, remote);
-    } catch (Throwable e) {
-      goBlind(e);
-    }
-  }
-
-  @Override
-  public void forbidFrames() {
-    shared.mayFrame().set(false);
-  }
-
-  @Override
-  public long addressOf(ByteBuffer direct) throws IOException {
-    return direct.isDirect() ? JdkStream.addressOf(direct) - direct.position() : 0;
-  }
-
-  @Override
-  public long beforeWrite(Object socket, long address, int length) throws IOException {
-    Connection framed = framedForWriting(socket, length, true);
-    return framed == null
-        ? 0
-        : result(framed.out.writeFrames(framed.stream.offer(address), length));
-  }
-
-  @Override
-  public long beforeGatheringWrite(Object socket, long address, int count) throws IOException {
-    Connection connection = table.known(socket);
-    if (connection != null && connection.out.isWritingFrames()) {
-      return 0;
-    }
-    ByteBuffer parts = JdkStream.iovecsAt(address, count);
-    Connection framed = framedForWriting(socket, JdkStream.lengthOf(parts), true);
-    if (framed == null) {
-      return 0;
-    }
-    long length = JdkStream.lengthOf(JdkStream.withRoomForAHead(parts));
-    return result(framed.out.writeFrames(framed.stream.offer(parts), length));
-  }
-
-  @Override
-  public long beforeWrite(Object socket, ByteBuffer[] buffers, int first, int count)
-      throws IOException {
-    List<ByteBuffer> parts =
-        Arrays.stream(buffers, first, first + count).filter(ByteBuffer::hasRemaining).toList();
-    Connection framed =
-        framedForWriting(socket, parts.stream().mapToLong(ByteBuffer::remaining).sum(), true);
-    if (framed == null) {
-      return 0;
-    }
-    ByteBuffer part = parts.get(0); // Netty writes the others next.
-    return result(
-        framed.out.writeFrames(framed.stream.offer(JdkStream.addressOf(part)), part.remaining()));
-  }
-
-  @Override
-  public long beforeSendFile(Object socket, long length) throws IOException {
-    long most = Math.min(length, Integer.MAX_VALUE);
-    Connection framed = framedForWriting(socket, length, false);
-    return framed == null ? length : framed.out.openFrame(most);
-  }
-
-  /** Null if the program's own call can go ahead, and any notice for it has been sent. */
-  private @Nullable Connection framedForWriting(Object socket, long length, boolean canBeDivided) {
-    try {
-      Connection connection = length > 0 ? table.connectionOf(socket) : null;
-      return connection != null && connection.out.beforeWrite(length, canBeDivided)
-          ? connection
+      return remote instanceof InetSocketAddress server
+              && isNamed(Descriptors.number(socket), server)
+          ? network.beforeConnect(server)
           : null;
     } catch (Throwable e) {
-      Connection connection = table.known(socket);
       goBlind(e);
-      return connection != null && connection.out.hasFrames() ? connection : null;
+      return null;
     }
-  }
-
-  private static long result(long count) {
-    return count == 0 ? JdkStream.UNAVAILABLE : count;
-  }
-
-  /** Netty's word for a call that would block is 0. */
-  private static long resultFor(Object socket, long result) {
-    return result == JdkStream.UNAVAILABLE && !(socket instanceof FileDescriptor) ? 0 : result;
   }
 
   @Override
-  public long afterWrite(Object socket, long instead, long written, @Nullable Throwable thrown) {
-    if (instead != 0) {
-      return resultFor(socket, instead);
+  public void afterConnect(
+      Object socket, @Nullable Object entered, boolean isDone, @Nullable Throwable thrown) {
+    if (entered instanceof Network.Dial dial) {
+      guard(
+          () -> {
+            int number = Descriptors.number(socket);
+            InetSocketAddress local = thrown == null ? Descriptors.local(number) : null;
+            if (local == null) {
+              network.refused(dial);
+            } else {
+              table.put(number, socket, network.connecting(dial, local));
+              afterFinishConnect(socket, isDone, null);
+            }
+          });
     }
-    Connection connection = table.known(socket);
-    if (thrown != null) {
-      hear(socket, 0, thrown); // A write fails because of what the peer has done.
-    } else if (connection != null && written > 0) {
-      connection.out.wrote(written);
-    }
-    return written;
   }
 
   @Override
-  public long beforeRead(Object socket, long address, int length) throws IOException {
-    Connection connection = table.known(socket);
-    return connection == null || length == 0 || !connection.in.takesOver()
-        ? 0
-        : result(connection.in.read(JdkStream.bufferAt(address, length), true));
+  public void afterFinishConnect(Object socket, boolean isDone, @Nullable Throwable thrown) {
+    if (isDone || thrown != null) {
+      tell(socket, thrown == null ? Connection::connected : Connection::failed);
+    }
   }
 
   @Override
-  public long beforeScatteringRead(Object socket, long address, int count) throws IOException {
-    Connection connection = table.known(socket);
-    if (connection == null || !connection.in.takesOver()) {
-      return 0;
-    }
-    ByteBuffer parts = JdkStream.iovecsAt(address, count);
-    long total = 0;
-    while (parts.hasRemaining()) {
-      ByteBuffer into = JdkStream.bufferAt(parts.getLong(), (int) parts.getLong());
-      total += connection.in.read(into, total == 0);
-      if (into.hasRemaining()) {
-        break;
-      }
-    }
-    return result(total);
-  }
-
-  @Override
-  public long afterRead(Object socket, long instead, long read, @Nullable Throwable thrown) {
-    if (instead != 0) {
-      return resultFor(socket, instead);
-    }
-    if (read > 0 || read == -1 || thrown != null) {
-      hear(socket, read, thrown);
-    }
-    return read;
-  }
-
-  private void hear(Object socket, long read, @Nullable Throwable thrown) {
+  public @Nullable Object beforeWrite(Object socket, long length) {
     try {
-      Slot slot = table.named(socket, /* introduce= */ true);
-      if (slot == null || (slot.isClosed && read <= 0)) {
-        return; // The program's own close has ended the read.
+      Connection connection = table.get(socket);
+      if (connection != null) {
+        connection.beforeWrite(length);
       }
-      Connection connection = slot.connection;
-      if (connection == null) {
-        shared.probe().acceptLost();
-      } else if (thrown != null) {
-        connection.in.failed();
-      } else if (read > 0) {
-        connection.in.afterRead((int) read);
-      } else {
-        connection.in.readEnd();
-      }
+      return connection;
     } catch (Throwable e) {
       goBlind(e);
+      return null;
     }
   }
 
   @Override
-  public int afterAvailable(Object socket, int inKernel) throws IOException {
-    Connection connection = table.known(socket);
-    return connection == null ? inKernel : connection.in.available(inKernel);
+  public @Nullable Object beforeWrite(Object socket, long parts, int count) {
+    try {
+      return table.get(socket) == null
+          ? null
+          : beforeWrite(socket, Descriptors.lengthOfParts(parts, count));
+    } catch (Throwable e) {
+      goBlind(e);
+      return null;
+    }
+  }
+
+  @Override
+  public @Nullable Object beforeWrite(Object socket, ByteBuffer[] buffers, int first, int count) {
+    long length = 0;
+    for (int i = first; i < first + count; i++) {
+      length += buffers[i].remaining();
+    }
+    return beforeWrite(socket, length);
+  }
+
+  @Override
+  public void afterWrite(@Nullable Object entered, long written, @Nullable Throwable thrown) {
+    if (entered instanceof Connection connection) {
+      if (thrown != null) {
+        guard(connection::failed);
+      } else if (written > 0) {
+        connection.wrote(written);
+      }
+    }
+  }
+
+  @Override
+  public void beforeUrgentWrite(Object socket) {
+    tell(socket, Connection::beforeUrgentWrite);
+  }
+
+  @Override
+  public void afterRead(Object socket, long read, @Nullable Throwable thrown) {
+    if (thrown != null || read == -1) {
+      tell(socket, thrown == null ? Connection::readEnd : Connection::failed);
+    } else if (read > 0) {
+      try {
+        Connection connection = table.get(socket);
+        if (connection != null) {
+          connection.read(read);
+        }
+      } catch (Throwable e) {
+        goBlind(e);
+      }
+    }
+  }
+
+  @Override
+  public void afterAvailable(Object socket, int count) {
+    tell(socket, connection -> connection.sawWaiting(count));
   }
 
   @Override
   public void beforeShutdownOutput(Object socket) {
-    try {
-      Connection connection = table.connectionOf(socket);
-      if (connection != null) {
-        connection.out.announce(Notice.Kind.SHUTDOWN, 0);
-      }
-    } catch (Throwable e) {
-      goBlind(e);
-    }
+    tell(socket, Connection::beforeShutdown);
   }
 
   @Override
   public void beforeClose(Object socket) {
-    try {
-      Slot slot = table.named(socket, /* introduce= */ false);
-      if (slot != null) {
-        slot.isClosed = true;
-        if (slot.connection != null) {
-          slot.connection.beforeClose();
-        }
-      }
-    } catch (Throwable e) {
-      goBlind(e);
-    }
+    tell(socket, Connection::beforeClose);
   }
 }

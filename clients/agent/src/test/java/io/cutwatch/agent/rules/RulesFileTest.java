@@ -27,12 +27,6 @@ class RulesFileTest {
       """;
 
   @Test
-  void noByteOfAStreamIsChangedUnlessTheRulesAskForFrames() {
-    assertThat(RulesFile.parse(WHOLE, "f").frames()).isFalse();
-    assertThat(RulesFile.parse(WHOLE + "frames: true", "f").frames()).isTrue();
-  }
-
-  @Test
   void readsRulesAndPorts() {
     Rules rules = RulesFile.parse(WHOLE, "f");
     assertThat(rules.ports().stream()).containsExactly(2888, 5701, 5702, 5703);

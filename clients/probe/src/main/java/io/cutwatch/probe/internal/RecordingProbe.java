@@ -53,14 +53,11 @@ public abstract class RecordingProbe extends LockedWriter implements Probe {
 
   public boolean closed;
   private boolean lostKeyParts;
-
   private int unsettled;
-
   private boolean changedAfterClose;
   private boolean unborn;
   private @Nullable Supplier<@Nullable String> context;
   private volatile boolean lostAStamp;
-
   private volatile boolean hearsUnseen;
 
   private final LostSends lostSends = new LostSends(this);
@@ -310,6 +307,11 @@ public abstract class RecordingProbe extends LockedWriter implements Probe {
       askForMending();
       throw e;
     }
+  }
+
+  @Override
+  public final void doubtAtRestart() {
+    locked(sink::markHeardLate);
   }
 
   @Override

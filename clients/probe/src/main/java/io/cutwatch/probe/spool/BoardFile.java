@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class BoardFile implements StampBoard {
   static final String NAME = "board";
+  static final String AGENTS_NAME = "agents";
   static final int RING_BYTES = 2 << 20;
   static final int MOST_STAMP_BYTES = 64 << 10;
 
@@ -45,36 +46,49 @@ final class BoardFile implements StampBoard {
       INDEX_AT + (BUCKET_BYTES << BUCKET_BITS) + MOST_STAMP_BYTES + FOOT_BYTES;
 
   private static final int FILE_BYTES = RING_AT + RING_BYTES;
+  private static final int AGENTS_BYTES = 4 << 20;
   private static final byte[] NO_BYTES = {};
   private static final VarHandle WORDS =
       MethodHandles.byteBufferViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
+  private final Path file;
   private final ByteBuffer map;
 
-  private BoardFile(ByteBuffer map) {
+  private BoardFile(Path file, ByteBuffer map) {
+    this.file = file;
     this.map = map.order(ByteOrder.LITTLE_ENDIAN);
   }
 
   /** If the file cannot be had, as on a full disk, it warns and returns a board that keeps none. */
   static StampBoard openOrCreate(Path file) {
+    ByteBuffer map = map(file, FILE_BYTES);
+    return map == null ? NONE : new BoardFile(file, map);
+  }
+
+  @Override
+  public @Nullable ByteBuffer agentsMemory() {
+    return map(file.resolveSibling(AGENTS_NAME), AGENTS_BYTES);
+  }
+
+  private static @Nullable ByteBuffer map(Path file, int bytes) {
     boolean interrupted = Thread.interrupted(); // It would fail a channel.
     try {
       if (!Files.exists(file)) {
         if (Files.exists(file.resolveSibling(SpoolRun.FINISHED_FILE))) {
-          return NONE; // No shipper would delete it.
+          return null; // No shipper would delete it.
         }
-        create(file);
+        create(file, bytes);
       }
       try (var channel =
           FileChannel.open(file, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
-        if (channel.size() != FILE_BYTES) {
-          throw new IOException("it has " + channel.size() + " bytes, not " + FILE_BYTES);
+        if (channel.size() != bytes) {
+          throw new IOException("it has " + channel.size() + " bytes, not " + bytes);
         }
-        return new BoardFile(channel.map(FileChannel.MapMode.READ_WRITE, 0, FILE_BYTES));
+        return channel.map(FileChannel.MapMode.READ_WRITE, 0, bytes);
       }
     } catch (IOException | UnsupportedOperationException e) {
       Warnings.warn("cannot use " + file + ", so a signal with no stamp will be a doubt: " + e);
-      return NONE;
+      return null;
     } finally {
       if (interrupted) {
         Thread.currentThread().interrupt();
@@ -83,14 +97,14 @@ final class BoardFile implements StampBoard {
   }
 
   /** Every byte is written first, since a store to a hole would crash on a full disk. */
-  private static void create(Path file) throws IOException {
+  private static void create(Path file, int bytes) throws IOException {
     Path draft = file.resolveSibling(Long.toHexString(Host.randomLong()) + ".draft");
     try {
       PrivateFiles.create(draft);
       CopyOnWrite.turnOff(draft);
       try (OutputStream out = Files.newOutputStream(draft, StandardOpenOption.WRITE)) {
         byte[] zeros = new byte[SpoolFile.BLOCK_BYTES];
-        for (int left = FILE_BYTES; left > 0; left -= zeros.length) {
+        for (int left = bytes; left > 0; left -= zeros.length) {
           out.write(zeros, 0, Math.min(left, zeros.length));
         }
       }

@@ -89,6 +89,7 @@ public final class SpoolRun {
   /** For a finished run. Processes that have mapped the board keep it. */
   public void deleteBoard() throws IOException {
     Files.deleteIfExists(directory.resolve(BoardFile.NAME));
+    Files.deleteIfExists(directory.resolve(BoardFile.AGENTS_NAME));
   }
 
   public void deleteArchived() throws IOException {

@@ -1,8 +1,6 @@
-package io.cutwatch.agent.tcp;
-
 /**
  * The layout of a busy connection's stream. From an agreed offset it has a token, and then frames:
- * the payload's length, the stamp's length, the hops of its {@link News}, the stamp, the payload.
+ * the payload's length, the stamp's length, the hops of its news, the stamp, the payload.
  */
 final class Frames {
   /** It is random, so no program's bytes are the same. */

@@ -1,9 +1,9 @@
-package io.cutwatch.agent.tcp;
+package io.cutwatch.agent.notices;
 
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** Limits the rate of notices that have no news. What is not spent is saved for a burst. */
+/** Limits the rate of some work that can be left out. What is not spent is saved for a burst. */
 final class Budget {
   private static final long SAVED_NANOS = TimeUnit.SECONDS.toNanos(5);
 

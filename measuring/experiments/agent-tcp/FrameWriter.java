@@ -1,5 +1,3 @@
-package io.cutwatch.agent.tcp;
-
 import java.io.IOException;
 import java.nio.ByteBuffer;
 

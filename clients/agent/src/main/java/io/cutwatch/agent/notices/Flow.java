@@ -1,4 +1,4 @@
-package io.cutwatch.agent.tcp;
+package io.cutwatch.agent.notices;
 
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
@@ -7,10 +7,7 @@ import java.nio.ByteBuffer;
 record Flow(ByteBuffer ends) {
   private static final int ADDRESS_BYTES = 16;
   private static final int END_BYTES = ADDRESS_BYTES + Short.BYTES;
-  private static final int BYTES = 2 * END_BYTES;
-
-  /** For a notice that is of no connection. */
-  static final Flow NONE = new Flow(ByteBuffer.allocate(BYTES));
+  static final int BYTES = 2 * END_BYTES;
 
   static Flow of(InetSocketAddress from, InetSocketAddress to) {
     return new Flow(
@@ -27,7 +24,7 @@ record Flow(ByteBuffer ends) {
     return new Flow(ByteBuffer.wrap(ends));
   }
 
-  void write(ByteBuffer datagram) {
-    datagram.put(ends.duplicate());
+  ByteBuffer write(ByteBuffer datagram) {
+    return datagram.put(ends.duplicate());
   }
 }

@@ -1,5 +1,3 @@
-package io.cutwatch.agent.tcp;
-
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +11,7 @@ final class FrameReader {
   private static final int MAX_AHEAD_BYTES = 8 << 20;
   private static final long NO_LIMIT = Long.MAX_VALUE;
   private static final int END = -1;
+  private static final int MOST_HOPS = 7;
 
   interface Kernel {
     /** Returns 0 if it would block, and -1 at the end. */
@@ -223,7 +222,7 @@ final class FrameReader {
   }
 
   private void tellStamp() {
-    int hops = Math.min(Byte.toUnsignedInt(head.get(2 * Integer.BYTES)), News.HOPS - 1);
+    int hops = Math.min(Byte.toUnsignedInt(head.get(2 * Integer.BYTES)), MOST_HOPS);
     head.limit(Frames.FIXED_BYTES + head.getInt(Integer.BYTES)).position(Frames.FIXED_BYTES);
     listener.readFramed(head, hops);
     head.clear().limit(Frames.LEAST_HEAD_BYTES);

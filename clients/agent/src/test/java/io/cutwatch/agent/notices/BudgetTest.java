@@ -1,4 +1,4 @@
-package io.cutwatch.agent.tcp;
+package io.cutwatch.agent.notices;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,16 +13,5 @@ class BudgetTest {
     var budget = new Budget(100, 0);
     assertThat(LongStream.range(0, 9999).filter(i -> budget.spend(60 * SECOND))).hasSize(500);
     assertThat(LongStream.range(0, 9999).filter(i -> budget.spend(61 * SECOND))).hasSize(100);
-  }
-
-  @Test
-  void newsGoesOnlyAsFarAsItHasHopsLeft() {
-    var news = new News();
-    news.flagChanged();
-    long told = news.edition();
-    news.add(2);
-    assertThat(news.hopsSince(0)).isEqualTo(News.HOPS);
-    assertThat(news.hopsSince(told)).isEqualTo(2);
-    assertThat(news.hopsSince(news.edition())).isZero();
   }
 }
