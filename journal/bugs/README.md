@@ -642,6 +642,7 @@ their file names.
 - [An uncompared host hides an overlap between two that were compared](uncompared-host-hides-overlap.md)
 - [The report of a live run with no watch exited with 0](unfinished-run-with-no-watch-exits-0.md)
 - [A wrong clock that no comparison notices](unnoticed-clocks.md)
+- [`ALL NOT` missed a key that also names a process](unowned-key-names-a-process.md)
 - [A replaced store vouches while the only other copy has an unreadable block](unreadable-block-vouches.md)
 - [A shipper vouched on SIGTERM for a directory that it could not read](unreadable-spool-vouched-on-sigterm.md)
 - [One unreadable block in the store's log kept a node from starting](unreadable-store-log-stops-the-node.md)

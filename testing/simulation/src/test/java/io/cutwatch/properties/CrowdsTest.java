@@ -25,6 +25,7 @@ import org.junit.jupiter.params.provider.EnumSource;
  */
 class CrowdsTest {
   private static final String VERSION = "gauge-version";
+  private static final FlagId IDLE = new FlagId("idle", "0");
 
   @ParameterizedTest
   @EnumSource
@@ -53,12 +54,30 @@ class CrowdsTest {
             DamageTest.survives(run, StampKind.DIRECT, new RandomFaults(seed, faults, 200), seed));
   }
 
+  @Test
+  void countsAnswerAsTheOracleDoes() {
+    Seeds.check(90, CrowdsTest::generateCounting, new GrowingHistoriesTest()::check);
+  }
+
+  private static Scenario generateCounting(long seed) {
+    var rounds = new Rounds(Seeds.random(seed));
+    IntStream.rangeClosed(1, 4).forEach(rounds::play);
+    List<Watch> watches = IntStream.of(5, 6, 7).mapToObj(f -> watch(f, rounds.random)).toList();
+    new Scenario(rounds.steps, List.of())
+        .unfinished()
+        .forEach(process -> rounds.add(process, new Step.End()));
+    List<Step> timed = Timed.of(new Scenario(rounds.steps, List.of())).steps();
+    return new Scenario(LateWatchesTest.withOpeningTimes(timed), watches);
+  }
+
   private static Scenario generate(long seed) {
     var rounds = new Rounds(Seeds.random(seed));
     for (int round = 1; round <= 10; round++) {
       rounds.play(round);
     }
-    return Timed.of(new Scenario(rounds.steps, List.of(watch((int) (seed % 3), rounds.random))));
+    List<Watch> watches =
+        List.of(watch((int) (seed % 3), rounds.random), watch(3 + (int) (seed % 2), rounds.random));
+    return Timed.of(new Scenario(rounds.steps, watches));
   }
 
   private static Watch watch(int form, Random random) {
@@ -71,6 +90,29 @@ class CrowdsTest {
               List.of(
                   term(side(GaugeTest.Role.LEFT, relation, apart), "$x", "$a"),
                   term(side(GaugeTest.Role.RIGHT, relation, apart), "$x", "$b"));
+          case 3 ->
+              List.of(
+                  term(side(GaugeTest.Role.LEFT, "!=", 0), "t", "$a"),
+                  term(side(GaugeTest.Role.RIGHT, "!=", 0), "t", "$b"),
+                  term("holds", "0", "$a"),
+                  term("holds", "0", "$b"));
+          case 4 ->
+              List.of(
+                  term(side(GaugeTest.Role.LEFT, relation, apart - 1), "t", "$a"),
+                  term(side(GaugeTest.Role.RIGHT, relation, apart - 1), "t", "$b"),
+                  term("holds", "1", "$b"));
+          case 5 ->
+              List.of(
+                  new Term(false, 2 + random.nextInt(2), true, "idle", "0", "w-*"),
+                  term("testing", "0", "owner"));
+          case 6 ->
+              List.of(
+                  new Term(false, 1, false, "writing", "$x", "w-*"),
+                  new Term(false, 1, false, "frozen", "$x", "w-*"));
+          case 7 ->
+              List.of(
+                  new Term(false, 2, false, "waits", "0", "w-*", Term.Count.HOLDS),
+                  term("frozen", "" + random.nextInt(1, 5), "owner"));
           default ->
               List.of(
                   term("holds", "$x", "$a"),
@@ -80,11 +122,11 @@ class CrowdsTest {
         };
     int clause = random.nextInt(6);
     return new Watch(
-        "crowd",
+        "crowd-" + form,
         terms,
         form == 2 ? List.of(new Constraint("$x", "$y")) : List.of(),
         clause == 0 ? Long.valueOf(random.nextInt(3_000)) : null,
-        clause == 1 && form == 1 ? Long.valueOf(100) : null,
+        clause == 1 && form % 2 == 1 ? Long.valueOf(100) : null,
         clause == 2,
         null);
   }
@@ -107,6 +149,7 @@ class CrowdsTest {
     Rounds(Random random) {
       this.random = random;
       IntStream.range(0, 4 + random.nextInt(6)).forEach(i -> workers.add("w-" + i));
+      workers.forEach(worker -> add(worker, new Step.SetFlag(IDLE, true)));
       lossOdds = List.of(10, 30, 100).get(random.nextInt(3));
     }
 
@@ -127,6 +170,7 @@ class CrowdsTest {
       tell("owner", freezer);
       hold(freezer, "frozen", round, () -> {});
       tell(freezer, "owner");
+      add("owner", new Step.SetFlag(new FlagId("testing", "0"), true));
       tell("owner", "relay");
     }
 
@@ -135,11 +179,13 @@ class CrowdsTest {
       int first = random.nextInt(8) == 0 ? 1 : 0;
       Runnable grant = () -> tell(lastHolder, worker);
       hold(worker, "waits", first, grant);
+      add(worker, new Step.SetFlag(IDLE, false));
       hold(
           worker,
           "holds",
           first,
           () -> {
+            add(worker, new Step.SetFlag(IDLE, true));
             hold(worker, "waits", 1 - first, grant);
             hold(worker, "holds", 1 - first, () -> {});
           });

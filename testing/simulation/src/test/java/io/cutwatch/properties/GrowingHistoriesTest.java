@@ -49,7 +49,7 @@ class GrowingHistoriesTest {
     assertThat(openEnds.sum()).isPositive();
   }
 
-  private void check(Scenario drawn, long seed) {
+  void check(Scenario drawn, long seed) {
     Random random = Seeds.random(~seed);
     var scenario =
         new Scenario(

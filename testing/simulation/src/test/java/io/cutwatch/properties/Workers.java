@@ -75,7 +75,13 @@ final class Workers {
             List.of(unowned, wanted),
             List.of(wanted, new Term(false, false, "wanted", "$k", "w-0"), unowned),
             List.of(new Term(false, permits + 1, false, "owns", "$k", "w-*")),
-            List.of(new Term(false, permits + 1, false, "owns", "$k", "w-*", Term.Count.HOLDS)));
+            List.of(new Term(false, permits + 1, false, "owns", "$k", "w-*", Term.Count.HOLDS)),
+            List.of(new Term(false, false, "wanted", "$k", "$a"), unowned),
+            List.of(wanted, new Term(false, permits, false, "owns", "$k", "w-*", Term.Count.FEWER)),
+            List.of(wanted, new Term(false, 2, false, "owns", "$k", "w-*", Term.Count.HOLDS)),
+            List.of(
+                new Term(false, 1, false, "wanted", "$k", "w-*"),
+                new Term(false, 1, false, "busy", "$k", "w-*")));
     return withClauses(steps, forms, 5L * steps.size(), random);
   }
 
@@ -145,7 +151,8 @@ final class Workers {
         List.of(wanted, new Term(true, true, "owns", "$k", "w-*")),
         List.of(wanted, new Term(false, most, true, "owns", "$k", "w-*")),
         List.of(new Term(false, most, false, "busy", "$k", "w-*")),
-        List.of(new Term(false, most, false, "busy", "$k", "w-*", Term.Count.HOLDS)));
+        List.of(new Term(false, most, false, "busy", "$k", "w-*", Term.Count.HOLDS)),
+        List.of(wanted, new Term(false, 2, true, "busy", "$k", "w-*")));
   }
 
   private static Step set(String process, String flag, String key, boolean value) {

@@ -37,6 +37,11 @@ public final class Patience {
     }
   }
 
+  /** Whether a search of this stretch has been cut short, so that a no is not to be kept. */
+  public boolean isOut() {
+    return stopped;
+  }
+
   /** Ends that stretch, and returns whether any search in it was cut short. */
   public boolean ranOut() {
     boolean result = stopped;

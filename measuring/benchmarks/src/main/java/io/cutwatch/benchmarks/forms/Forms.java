@@ -56,6 +56,10 @@ final class Forms {
               "long-down",
               "AT LEAST 1 NOT up@app-* AND testing@driver FOR 5s",
               s -> Permits.maintenance(s, 2)),
+          new Form(
+              "lost-quorum",
+              "AT MOST 30 up@app-* AND testing@driver",
+              s -> Permits.maintenance(s, 2)),
           new Form("all-stuck", "ALL waiting@app-*", Placements::relay),
           new Form("all-waiting", "ALL waiting[$k]@app-*", Rounds::meetings),
           new Form(
@@ -65,11 +69,11 @@ final class Forms {
           new Form(
               "unowned",
               "wanted[$k]@driver AND ALL NOT owns[$k]@app-* FOR 3s",
-              Placements::partitions),
+              s -> Placements.partitions(s, false)),
           new Form(
               "unowned-anywhere",
               "wanted[$k]@$a AND ALL NOT owns[$k]@app-* FOR 3s",
-              Placements::partitions),
+              s -> Placements.partitions(s, false)),
           new Form(
               "no-copy",
               "wanted[$k]@driver AND ALL NOT owns[$k]@app-*",
@@ -80,8 +84,8 @@ final class Forms {
               s -> Placements.replicas(s, 2)),
           new Form(
               "one-copy-for",
-              "wanted[$k]@driver AND AT MOST 1 owns[$k]@app-* FOR 5s",
-              s -> Placements.replicas(s, 2)),
+              "wanted[$k]@driver AND AT MOST 1 owns[$k]@app-* FOR 3s",
+              s -> Placements.partitions(s, true)),
           new Form("freeze", "writing[$k]@$a AND frozen[$s]@$b", Rounds::freezes),
           new Form(
               "freeze-count",

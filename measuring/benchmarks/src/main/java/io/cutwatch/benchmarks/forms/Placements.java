@@ -4,6 +4,7 @@ import static io.cutwatch.benchmarks.forms.Service.both;
 
 import io.cutwatch.benchmarks.forms.Service.Node;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.function.IntConsumer;
@@ -14,17 +15,26 @@ final class Placements {
   private Placements() {}
 
   /** Partitions pass from worker to worker by way of a driver, and have no owner for a moment. */
-  static void partitions(Service service) {
+  static void partitions(Service service, boolean hasStandby) {
     Node driver = service.start("driver");
     Node[] owners = new Node[service.size.keys()];
+    Node[] standbys = new Node[owners.length];
     IntConsumer assign =
         key -> {
-          Node next = service.anyOf(service.apps);
+          Node next = service.anyBut(Arrays.asList(standbys[key]), service.apps);
           driver.send(
               next, () -> both(() -> next.set("owns", key, true), () -> owners[key] = next));
         };
     forEachKey(
-        service, key -> both(() -> driver.set("wanted", key, true), () -> assign.accept(key)));
+        service,
+        key -> {
+          driver.set("wanted", key, true);
+          if (hasStandby) {
+            standbys[key] = service.anyOf(service.apps);
+            standbys[key].set("owns", key, true);
+          }
+          assign.accept(key);
+        });
     service.repeat(
         () -> {
           int key = service.anyKey();

@@ -4,6 +4,7 @@ import static io.cutwatch.benchmarks.forms.Service.NOTHING;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.benchmarks.forms.Service.Node;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -37,6 +38,11 @@ class LaggingHopsEffortTest {
   @CsvSource({
     "write[$k]@$a AND read[$k]@$b, false",
     "write[$k]@$a AND read[$k]@$b, true",
+    "AT LEAST 2 busy[$k]@*, false",
+    "AT LEAST 2 busy[$k]@*, true",
+    "AT LEAST 2 HOLDS busy[$k]@*, false",
+    "size[$k]@$a < size[$k]@$b, false",
+    "size[$k]@$a < size[$k]@$b, true",
   })
   void aMatchAcrossTheLagIsSearchedAndProvedInTurns(String watch, boolean open) {
     var service = new Service(SIZE.withProcesses(750).withLag(10_000));
@@ -47,10 +53,16 @@ class LaggingHopsEffortTest {
     var play = new Play(service, watch);
     play.next(1_000);
     long file = service.newKey();
-    writer.set("write", file, true);
-    writer.set("write", file, open);
+    for (String flag : List.of("write", "busy")) {
+      writer.set(flag, file, true);
+      writer.set(flag, file, open);
+    }
+    writer.setGauge("size", file, 1);
+    writer.setGauge("size", file, open ? 1 : 2);
     play.next(9_600);
     reader.use("read", file, NOTHING);
+    reader.use("busy", file, NOTHING);
+    reader.setGauge("size", file, 2);
     long before = play.checker.effort();
     // Just behind the newest records, a cone has no shortcut past them.
     play.next(200, 200);

@@ -46,6 +46,18 @@ class OwnersEffortTest {
     assertThat(play.detections).isEmpty();
   }
 
+  @Test
+  void aKeyThatAlsoNamesAProcessIsFoundUnowned() {
+    var service = new Service(Size.SMALL);
+    service.start("driver").set("wanted", "app-7", true);
+    var play =
+        new Play(service, "wanted[$k]@driver AND ALL NOT owns[$k]@app-* AND NOT owns[none]@$k");
+    service.apps.get(0).set("owns", "none", false);
+    play.next(100);
+
+    assertThat(play.detections).hasSize(1);
+  }
+
   private static double effort(int workers, int keys) {
     return start(workers, keys).next(2_000).effort();
   }

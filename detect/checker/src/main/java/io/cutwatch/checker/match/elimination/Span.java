@@ -105,8 +105,8 @@ public final class Span {
     BitSet known = other.answers == null ? new BitSet() : other.answers;
     other.answers = known;
     if (!known.get(2 * number)) {
-      known.set(2 * number);
       known.set(2 * number + 1, handoffs.follows(other.timeline, other.start, timeline, end));
+      known.set(2 * number, !handoffs.patience().isOut());
     }
     return known.get(2 * number + 1);
   }

@@ -101,9 +101,16 @@ public final class Gauges {
     return true;
   }
 
+  /** Call once the index has the rise of any flag. */
+  public void rose(Change rise) {
+    if (pairing != null) {
+      pairing.rose(rise);
+    }
+  }
+
   /** False if only a {@link Listener#suspected suspect} could follow from this flag's change. */
   public boolean mayComplete(int flag) {
-    return pairing == null || (pairing.hasSuspects() && !pairing.isSide(flag));
+    return pairing == null || pairing.mayComplete(flag);
   }
 
   /** For a pattern that compares two processes. */

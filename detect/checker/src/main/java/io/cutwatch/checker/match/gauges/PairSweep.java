@@ -3,220 +3,207 @@ package io.cutwatch.checker.match.gauges;
 import io.cutwatch.checker.index.Breaks;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.match.elimination.Elimination;
+import io.cutwatch.checker.match.elimination.Finding;
 import io.cutwatch.checker.match.elimination.Intervals;
 import io.cutwatch.checker.match.elimination.Obstacle;
 import io.cutwatch.checker.match.elimination.SweepPosition;
-import io.cutwatch.checker.match.elimination.WatchContext;
+import io.cutwatch.checker.match.keys.SeekableIntervals;
+import io.cutwatch.checker.match.pattern.Atom;
+import io.cutwatch.checker.match.pattern.Binding;
 import io.cutwatch.checker.match.pattern.Instance;
 import io.cutwatch.checker.match.pattern.LeastBinding;
 import io.cutwatch.checker.match.pattern.Literal;
+import io.cutwatch.checker.match.quotas.CandidateSources;
+import io.cutwatch.checker.match.quotas.MatchPast;
+import io.cutwatch.checker.match.quotas.Sweep;
 import io.cutwatch.checker.match.variables.Join;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the match to report for one instance that compares two processes. Several matches may each
- * be preceded by no other. So it takes the instance's starts in one order, that of a {@link
- * SweepPosition}, and stops at the first that is the last start of a match.
+ * The sweep of an instance that compares two processes. It stops at the first start that is the
+ * last of a match. For each, it fixes one side's values in turn, so that the other side's intervals
+ * can be sought by theirs, and leaves the rest to the elimination.
  */
-final class PairSweep {
-  enum Outcome {
-    /** No start is left. */
-    NONE,
-    MATCHED,
-    /** More history must come before the present start can be decided. */
-    UNDECIDED,
-    /** A process may yet show a match that comes first. A gap waits for that as a match does. */
-    PREMATURE,
-    INTERRUPTED
-  }
-
-  private final WatchContext watch;
+final class PairSweep extends Sweep {
+  private final Join.Context context;
   private final Pairing pairing;
   private final Elimination elimination;
+  private final Instance instance;
+  private final Binding binding;
 
   /** By the names of their processes, which settles the order of equal positions. */
-  private final List<ValuedIntervals> parts = new ArrayList<>();
+  private final List<List<Literal>> literals;
 
-  /** For each part, its next start. */
-  private final List<ValuedIntervals> cursors = new ArrayList<>();
-
+  private final List<Timeline> processes;
   private final int left;
   private final int right;
+
+  // Of the start that is being tried: its part, and where each part's intervals begin, for any
+  // value and for the one that is fixed. No places means that it has yet to be begun.
   private SweepPosition position = SweepPosition.FIRST;
   private int current;
-  private @Nullable SweepPosition passedOver;
-  private @Nullable Timeline awaited;
+  private long[] places = {};
+  private long[] reached = {};
+  private List<ValuedIntervals> parts = List.of();
+
+  /**
+   * Some start was left undecided, since no more history is expected. Such a choice cannot precede
+   * a match that the same history proves: that would have the same open head, and starts that ask
+   * no less of it.
+   */
+  private boolean passedOver;
+
+  private boolean isPremature;
 
   PairSweep(
       Join.Context context,
       Pairing pairing,
       Elimination elimination,
       Instance instance,
-      List<Literal> sides) {
-    watch = context.watch();
+      Binding binding,
+      CandidateSources sources,
+      SweepPosition from) {
+    super(sources, from, true);
+    this.context = context;
     this.pairing = pairing;
     this.elimination = elimination;
-    List<List<Literal>> sorted = new ArrayList<>(instance.parts());
-    sorted.sort(Comparator.comparing(part -> part.get(0).process(), LeastBinding.BY_NAME));
-    for (List<Literal> part : sorted) {
-      parts.add(new ValuedIntervals(context, pairing, part, sides));
-      cursors.add(new ValuedIntervals(context, pairing, part, sides));
-    }
-    List<Timeline> processes = parts.stream().map(Intervals::timeline).toList();
-    left = processes.indexOf(sides.get(Pairing.LEFT).process());
-    right = processes.indexOf(sides.get(Pairing.RIGHT).process());
+    this.instance = instance;
+    this.binding = binding;
+    literals =
+        instance.parts().stream()
+            .sorted(Comparator.comparing(part -> part.get(0).process(), LeastBinding.BY_NAME))
+            .toList();
+    processes = literals.stream().map(part -> part.get(0).process()).toList();
+    List<Atom> sides = context.pattern().pairedAtoms();
+    left = processes.indexOf(binding.processOf(sides.get(Pairing.LEFT)));
+    right = processes.indexOf(binding.processOf(sides.get(Pairing.RIGHT)));
   }
 
-  /** After MATCHED, their heads are the match. */
-  List<ValuedIntervals> parts() {
-    return parts;
-  }
-
-  /** Where it stopped, unless the outcome was NONE. */
-  SweepPosition position() {
-    return position;
-  }
-
-  /**
-   * The first start that was left undecided, since no more history is expected. Such a choice
-   * cannot precede a match that the same history proves: that would have the same open head, and
-   * starts that ask no less of it.
-   */
-  @Nullable SweepPosition passedOver() {
-    return passedOver;
-  }
-
-  /** After UNDECIDED or PREMATURE, a history that would help. */
-  @Nullable Timeline awaited() {
-    return awaited;
-  }
-
-  /** It gets beyond this position, however little effort is left. */
-  Outcome from(SweepPosition first) {
-    for (ValuedIntervals cursor : cursors) {
-      cursor.limit(
-          cursor.lastChange(time -> SweepPosition.of(cursor.timeline(), time).isBefore(first)),
-          any -> true);
-      while (cursor.findHead() && SweepPosition.of(cursor).isBefore(first)) {
-        cursor.pass();
-      }
-    }
-    for (SweepPosition tried = null; moveOn(); tried = position) {
-      if (tried != null && tried.isBefore(position) && watch.shard().effort().exhausted()) {
-        return Outcome.INTERRUPTED;
-      }
-      Outcome outcome = tryAsLast();
-      if (outcome != Outcome.NONE) {
-        return outcome;
-      }
-      cursors.get(current).pass();
-    }
-    return Outcome.NONE;
-  }
-
-  /** As {@link #from}, but never INTERRUPTED. */
-  Outcome atOnceFrom(SweepPosition first) {
-    Outcome outcome = from(first);
-    while (outcome == Outcome.INTERRUPTED) {
-      outcome = from(position);
-    }
-    return outcome;
-  }
-
-  private boolean moveOn() {
-    SweepPosition least = null;
-    for (int i = 0; i < cursors.size(); i++) {
-      SweepPosition own = cursors.get(i).findHead() ? SweepPosition.of(cursors.get(i)) : null;
-      if (own != null && (least == null || own.isBefore(least))) {
-        least = own;
-        position = own;
-        current = i;
-      }
-    }
-    return least != null;
-  }
-
-  /** One side's value is fixed, so that the other side's intervals can be sought by theirs. */
-  private Outcome tryAsLast() {
-    long[] places = IntStream.range(0, parts.size()).mapToLong(this::lastExcluded).toArray();
-    limitAll(places);
-    if (left == right) {
-      return eliminate();
+  @Override
+  protected void tryAsLast(SeekableIntervals head) {
+    // A match is judged by the histories as they are in that turn.
+    parts = literals.stream().map(this::intervalsOf).toList();
+    if (places.length == 0) {
+      position = SweepPosition.of(head);
+      current = processes.indexOf(head.timeline());
+      places = parts.stream().mapToLong(part -> lastExcluded(part, head)).toArray();
+      reached = places.clone();
     }
     int fixed = current == right ? right : left;
-    ValuedIntervals own = parts.get(fixed);
-    while (parts.stream().allMatch(Intervals::findHead)) {
+    long nextValue = limitParts(fixed);
+    if (!eliminate()) {
+      return;
+    }
+    if (nextValue == Breaks.NEVER) {
+      places = new long[0];
+      pass();
+    } else {
+      places[fixed] = nextValue;
+      reached = places.clone();
+    }
+  }
+
+  private ValuedIntervals intervalsOf(List<Literal> part) {
+    long through = context.indexedThrough().applyAsLong(part.get(0).process());
+    return new ValuedIntervals(context, pairing, part, through);
+  }
+
+  private long lastExcluded(ValuedIntervals part, Intervals last) {
+    Timeline starter = last.timeline();
+    Timeline other = part.timeline();
+    long start = last.start();
+    long wall = watch.limits().wallAt(starter, start);
+    return other == starter
+        ? start
+        : part.lastChange(
+            end ->
+                watch.limits().excludesEnd(other, end, wall)
+                    || watch.doubtGaps().hides(starter, start, other, end)
+                    || watch
+                        .handoffs()
+                        .followsInTime(starter.number(), start, other.number(), end));
+  }
+
+  /** Returns the time of the fixed side's next value, or NEVER. */
+  private long limitParts(int fixed) {
+    for (int i = 0; i < places.length; i++) {
+      int most = i <= current ? 0 : -1;
+      parts.get(i).limit(places[i], head -> SweepPosition.of(head).compareTo(position) <= most);
+    }
+    long next = Breaks.NEVER;
+    if (left != right && parts.stream().allMatch(Intervals::findHead)) {
+      ValuedIntervals own = parts.get(fixed);
       long start = own.start();
-      long next = own.isOpen() ? Breaks.NEVER : own.end();
+      next = own.isOpen() ? next : own.end();
       parts
           .get(left + right - fixed)
           .keepOnly(pairing.sought(fixed == left ? Pairing.RIGHT : Pairing.LEFT, own.value()));
       own.limit(start, head -> head.start() <= start);
-      Outcome outcome = eliminate();
-      if (outcome != Outcome.NONE || next == Breaks.NEVER) {
-        return outcome;
-      }
-      places[fixed] = next;
-      limitAll(places);
     }
-    return Outcome.NONE;
-  }
-
-  private long lastExcluded(int part) {
-    Timeline starter = cursors.get(current).timeline();
-    long start = cursors.get(current).start();
-    if (part == current) {
-      return start;
-    }
-    long wall = watch.limits().wallAt(starter, start);
-    Timeline other = parts.get(part).timeline();
-    return parts
-        .get(part)
-        .lastChange(
-            end ->
-                watch.limits().excludesEnd(other, end, wall)
-                    || watch.doubtGaps().hides(starter, start, other, end)
-                    || watch.handoffs().follows(starter, start, other, end));
-  }
-
-  private void limitAll(long[] places) {
-    SweepPosition last = position;
     for (int i = 0; i < places.length; i++) {
-      int most = i <= current ? 0 : -1;
-      parts.get(i).limit(places[i], head -> SweepPosition.of(head).compareTo(last) <= most);
+      if (reached[i] > parts.get(i).from()) {
+        parts.get(i).moveTo(reached[i]);
+      }
     }
+    return next;
   }
 
-  private Outcome eliminate() {
-    awaited = parts.stream().allMatch(Intervals::findHead) ? laggard() : null;
-    if (awaited != null) {
-      return Outcome.PREMATURE;
+  /** Returns whether the fixed value is done with, and the sweep goes on. */
+  private boolean eliminate() {
+    if (!parts.stream().allMatch(Intervals::findHead)) {
+      return true;
     }
-    Elimination.Outcome outcome = Elimination.Outcome.INTERRUPTED;
-    while (outcome == Elimination.Outcome.INTERRUPTED) {
-      outcome =
-          parts.stream().allMatch(Intervals::findHead)
-              ? elimination.decide(parts)
-              : Elimination.Outcome.STARVED;
+    Timeline laggard = laggard();
+    if (laggard != null) {
+      isPremature = true;
+      stop(laggard);
+      return false;
     }
-    if (outcome != Elimination.Outcome.UNDECIDED) {
-      return outcome == Elimination.Outcome.MATCHED ? Outcome.MATCHED : Outcome.NONE;
+    Elimination.Outcome outcome = elimination.decide(parts);
+    Arrays.setAll(reached, i -> parts.get(i).from());
+    if (outcome == Elimination.Outcome.MATCHED && report()) {
+      stop(null);
     }
-    Obstacle obstacle = elimination.obstacle();
-    awaited = obstacle.awaited();
+    return outcome == Elimination.Outcome.STARVED
+        || (outcome == Elimination.Outcome.UNDECIDED && passes(elimination.obstacle()));
+  }
+
+  private boolean passes(Obstacle obstacle) {
     if (obstacle.holdsUpASweep(this::isAllRead)) {
-      return Outcome.UNDECIDED;
+      stop(obstacle.awaited());
+      return false;
     }
-    if (awaited != null) {
-      passedOver = SweepPosition.earlier(passedOver, position);
+    if (obstacle.awaited() != null) {
+      passedOver = true;
+      leaveOpen();
     } else if (obstacle.isLostHistory()) {
       watch.skippedCandidate();
     }
-    return Outcome.NONE;
+    return true;
+  }
+
+  /** Reports the heads if it is time to. Returns false if the effort ran out first. */
+  private boolean report() {
+    // History that has come since may prove what was passed over.
+    if ((passedOver && !isFresh()) || watch.shouldAwaitEnds(parts)) {
+      return true;
+    }
+    Finding found = watch.find(instance, parts, MatchPast.ownLosses(watch, parts));
+    if (found == null || found.proof().runsOutOfTime()) {
+      return false;
+    }
+    if (!found.proof().isPremature()) {
+      watch.report(found, LeastBinding.of(context.pattern(), instance, binding));
+    }
+    return true;
+  }
+
+  @Override
+  protected String waitingFor() {
+    return super.waitingFor() + (isPremature ? ", in case it has an earlier match" : "");
   }
 
   /**

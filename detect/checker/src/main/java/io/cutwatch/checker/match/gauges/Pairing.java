@@ -69,6 +69,7 @@ final class Pairing implements ValueTracks.Holder, Rivals.Visitor {
   private final Families families;
   private final Binding binding;
   private final Rivals rivals;
+  private final Guards guards;
   private final PairMiss miss;
   private final Prefetch prefetch;
 
@@ -102,6 +103,7 @@ final class Pairing implements ValueTracks.Holder, Rivals.Visitor {
                 .isComparedWith(pattern.shapeOf(atoms.get(RIGHT)), pattern.constraints());
     binding = new Binding(pattern);
     rivals = new Rivals(watch.shard(), tracks, newcomer, this);
+    guards = new Guards(pattern, context.index(), tracks);
     miss = new PairMiss(tracks, term);
     prefetch = new Prefetch(scratch);
     byValue = new HashIndex(scratch);
@@ -119,19 +121,33 @@ final class Pairing implements ValueTracks.Holder, Rivals.Visitor {
   void take(Change change) {
     long left = record(change, LEFT);
     long right = record(change, RIGHT);
-    if (left != NULL) {
-      newcomer.arrive(change);
-      visitRivals(left, RIGHT, change);
-    }
-    if (right != NULL) {
-      newcomer.arrive(change);
-      visitRivals(right, LEFT, change);
+    visitRivals(left, change);
+    visitRivals(right, change);
+  }
+
+  /** Call once the index has the rise of any flag. */
+  void rose(Change rise) {
+    for (int side = LEFT; side <= RIGHT; side++) {
+      long track = guards.guardedBy(rise, side);
+      if (track != NULL && tracks.isSet(track)) {
+        widen(track);
+        visitRivals(track, rise);
+      }
     }
   }
 
+  private long valueOf(long track) {
+    return tracks.value(track, tracks.count(track) - 1);
+  }
+
   /** Where conjuncts compare the two keys, as with tokens, those rule out more than values do. */
-  private void visitRivals(long track, int facing, Change change) {
-    Sought sought = sought(facing, change.value());
+  private void visitRivals(long track, Change change) {
+    if (track == NULL || guards.end(track, tracks.count(track) - 1) != Breaks.NEVER) {
+      return;
+    }
+    newcomer.arrive(change);
+    int facing = LEFT + RIGHT - tracks.slot(track);
+    Sought sought = sought(facing, valueOf(track));
     binding.undo(0);
     FamilySearch search =
         comparesKeys && siteOf(track).bind(binding)
@@ -170,14 +186,11 @@ final class Pairing implements ValueTracks.Holder, Rivals.Visitor {
       listener.changed(change.derive(atom.flag(), change.key(), change.hasValue()));
     }
     boolean wasSet = track != NULL && tracks.isSet(track);
-    if (track == NULL
-        || (wasSet
-            && change.hasValue()
-            && change.value() == tracks.value(track, tracks.count(track) - 1))) {
+    if (track == NULL || (wasSet && change.hasValue() && change.value() == valueOf(track))) {
       return NULL;
     }
     if (change.hasValue()) {
-      set(track, side, change);
+      set(track, change);
     } else if (wasSet) {
       tracks.clear(track, change.time());
     }
@@ -202,17 +215,22 @@ final class Pairing implements ValueTracks.Holder, Rivals.Visitor {
     return track;
   }
 
-  private void set(long track, int side, Change change) {
-    long value = change.value();
-    tracks.set(track, change.time(), value);
-    Relation relation = side == LEFT ? comparison.relation() : comparison.relation().mirrored();
+  private void widen(long track) {
+    long value = valueOf(track);
+    Relation relation = comparison.relation();
     // An end of the range that no search looks at is left open, so that it never has to grow.
-    switch (relation) {
+    switch (tracks.slot(track) == LEFT ? relation : relation.mirrored()) {
       case LESS, LESS_OR_EQUAL -> rivals.widen(track, value, Long.MAX_VALUE);
       case GREATER, GREATER_OR_EQUAL -> rivals.widen(track, Long.MIN_VALUE, value);
       case EQUAL, UNEQUAL -> rivals.widen(track, value, value);
     }
-    if (relation == Relation.EQUAL) {
+  }
+
+  private void set(long track, Change change) {
+    long value = change.value();
+    tracks.set(track, change.time(), value);
+    widen(track);
+    if (comparison.relation() == Relation.EQUAL) {
       long earlier = lastWith(track, value);
       if (earlier != ValueLists.NONE) {
         entryGoes(track, earlier);
@@ -255,7 +273,9 @@ final class Pairing implements ValueTracks.Holder, Rivals.Visitor {
       return remembered ? countFollowed(rival) : 0;
     }
     if (isExcluded(rival, index)) {
-      miss.note(track, rival, index);
+      if (guards.end(rival, index) == tracks.end(rival, index)) {
+        miss.note(track, rival, index);
+      }
       return index + 1;
     }
     if (needsNoProposal(track, rival)) {
@@ -289,7 +309,10 @@ final class Pairing implements ValueTracks.Holder, Rivals.Visitor {
     if (index < tracks.first(rival)) {
       return 0;
     }
-    long end = tracks.end(rival, index);
+    long end = guards.end(rival, index);
+    if (end == 0) {
+      return index + 1;
+    }
     Timeline holder = tracks.process(rival);
     WallLimits limits = watch.limits();
     boolean added =
@@ -301,7 +324,7 @@ final class Pairing implements ValueTracks.Holder, Rivals.Visitor {
   }
 
   private boolean isExcluded(long track, long index) {
-    long end = tracks.end(track, index);
+    long end = guards.end(track, index);
     return end == Breaks.NEVER
         ? newcomer.excludesOpen(tracks.process(track), tracks.time(track, index))
         : newcomer.excludes(tracks.process(track), end);
@@ -320,7 +343,7 @@ final class Pairing implements ValueTracks.Holder, Rivals.Visitor {
     return new Site(atoms.get(tracks.slot(track)), tracks.process(track), tracks.key(track).text());
   }
 
-  boolean isSide(int flag) {
+  private boolean isSide(int flag) {
     return atoms.get(LEFT).flag() == flag || atoms.get(RIGHT).flag() == flag;
   }
 
@@ -332,8 +355,17 @@ final class Pairing implements ValueTracks.Holder, Rivals.Visitor {
         : NULL;
   }
 
-  boolean hasSuspects() {
-    return hasSuspects;
+  /** False if only a suspect could follow from this flag's change. */
+  boolean mayComplete(int flag) {
+    return hasSuspects && !isSide(flag) && !guards.isOnlyAGuard(flag);
+  }
+
+  /** The tracks of the sides that are in this part, the left first. */
+  long[] tracksIn(List<Literal> part) {
+    return atoms.stream()
+        .flatMap(side -> part.stream().filter(literal -> literal.flag() == side.flag()))
+        .mapToLong(this::trackOf)
+        .toArray();
   }
 
   /** Whether each side has a suspect that may be in a match with the newcomer. */

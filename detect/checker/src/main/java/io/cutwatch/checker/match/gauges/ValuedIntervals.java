@@ -8,6 +8,7 @@ import io.cutwatch.checker.index.Effort;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.match.elimination.Intervals;
 import io.cutwatch.checker.match.keys.KeyIndex;
+import io.cutwatch.checker.match.keys.SeekableIntervals;
 import io.cutwatch.checker.match.keys.TrackedIntervals;
 import io.cutwatch.checker.match.pattern.Literal;
 import io.cutwatch.checker.match.variables.Join;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * The intervals of a local part, where each new value of a paired gauge starts another. They can be
  * limited to those that start early enough, and to those whose values make the comparison hold.
  */
-final class ValuedIntervals implements Intervals {
+final class ValuedIntervals implements SeekableIntervals {
   private final KeyIndex index;
   private final Effort effort;
   private final Pairing pairing;
@@ -41,20 +42,15 @@ final class ValuedIntervals implements Intervals {
   private long start;
   private long end;
 
-  /** {@code sides} are the instance's two paired gauges. */
-  ValuedIntervals(Join.Context context, Pairing pairing, List<Literal> part, List<Literal> sides) {
+  ValuedIntervals(Join.Context context, Pairing pairing, List<Literal> part, long through) {
     this.pairing = pairing;
     index = context.index();
     effort = context.watch().shard().effort();
     tracks = pairing.tracks();
     Timeline process = part.get(0).process();
-    flags = new TrackedIntervals(part, index, context.indexedThrough().applyAsLong(process));
+    flags = new TrackedIntervals(part, index, through);
     floor = context.watch().origin().floor(process);
-    paired =
-        sides.stream()
-            .filter(side -> side.process() == process)
-            .mapToLong(pairing::trackOf)
-            .toArray();
+    paired = pairing.tracksIn(part);
   }
 
   /**
@@ -64,7 +60,7 @@ final class ValuedIntervals implements Intervals {
   void limit(long time, Predicate<Intervals> early) {
     isEarly = early;
     sought = null;
-    moveTo(Math.max(time, Math.min(floor, through())));
+    moveTo(time);
   }
 
   /** For a part with one paired gauge. It lasts until the next {@link #limit}. */
@@ -73,13 +69,24 @@ final class ValuedIntervals implements Intervals {
     searched = false;
   }
 
-  private void moveTo(long time) {
-    from = time;
+  @Override
+  public long from() {
+    return from;
+  }
+
+  @Override
+  public void moveTo(long time) {
+    from = Math.max(time, Math.min(floor, through()));
     searched = false;
   }
 
-  /** As {@link TrackedIntervals#lastChange}. */
-  long lastChange(LongPredicate test) {
+  @Override
+  public TrackedIntervals.Lack lack() {
+    return flags.lack();
+  }
+
+  @Override
+  public long lastChange(LongPredicate test) {
     long last = flags.lastChange(test);
     for (long track : paired) {
       long count = track == NULL ? 0 : tracks.countWhile(track, test);
@@ -146,13 +153,10 @@ final class ValuedIntervals implements Intervals {
     return tracks.value(track, tracks.indexAt(track, start));
   }
 
-  /** Moves past the head, even an open one. */
-  void pass() {
-    if (isOpen()) {
-      found = false;
-    } else {
-      drop();
-    }
+  @Override
+  public void passOpen() {
+    found = false;
+    flags.passOpen();
   }
 
   @Override

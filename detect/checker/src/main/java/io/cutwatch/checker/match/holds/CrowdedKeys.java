@@ -14,7 +14,8 @@ final class CrowdedKeys {
   private static final int SETTLED = 1;
   private static final int LANES = 2;
   private static final int CLEARINGS = 3;
-  private static final int TEXT = 4;
+  private static final int UNCOVERED = 4;
+  private static final int TEXT = 5;
 
   private final Scratch scratch;
   private long latest;
@@ -52,6 +53,15 @@ final class CrowdedKeys {
       scratch.set(crowd + CLEARINGS, clearings);
     }
     return isNews;
+  }
+
+  /** Its holds are no longer linked into chains. */
+  void uncover(long crowd) {
+    scratch.set(crowd + UNCOVERED, 1);
+  }
+
+  boolean isUncovered(long crowd) {
+    return crowd != NULL && scratch.get(crowd + UNCOVERED) != 0;
   }
 
   /** It has its detection, or can get none, and so leaves the list. */

@@ -1,6 +1,5 @@
 package io.cutwatch.checker.match.holds;
 
-import io.cutwatch.checker.index.Effort;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.match.keys.SeekableIntervals;
 import io.cutwatch.checker.match.keys.TrackedIntervals;
@@ -158,12 +157,6 @@ final class EndlessHold implements SeekableIntervals {
   public long lastChange(LongPredicate test) {
     return 0;
   }
-
-  @Override
-  public void paceBy(Effort effort) {}
-
-  @Override
-  public void resume() {}
 
   @Override
   public TrackedIntervals.Lack lack() {

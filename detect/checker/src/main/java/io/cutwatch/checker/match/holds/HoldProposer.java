@@ -60,7 +60,7 @@ public final class HoldProposer {
   private long unproposed;
   private SweepPosition unproposedFrom = SweepPosition.FIRST;
 
-  public HoldProposer(Join.Context context, Outset outset) {
+  public HoldProposer(Join.Context context, Outset outset, List<Quorums> quorums) {
     watch = context.watch();
     pattern = context.pattern();
     share = new Share(watch, pattern);
@@ -88,7 +88,7 @@ public final class HoldProposer {
             .filter(table -> bindsAll(table.atom))
             .max(Comparator.comparingInt(table -> pattern.count(table.atom)))
             .orElseThrow();
-    decider = new QuotaDecider(context, outset, byQuota);
+    decider = new QuotaDecider(context, outset, byQuota, quorums);
   }
 
   public QuotaDecider decider() {
@@ -158,7 +158,7 @@ public final class HoldProposer {
     for (Atom atom : others) {
       if (atom.flag() == flag && pattern.admits(atom, process)) {
         if (bindsAll(atom)) {
-          propose(atom, key, start, null);
+          propose(atom, key, start, process, false);
         } else {
           forAll = true;
         }
@@ -189,14 +189,19 @@ public final class HoldProposer {
       HoldTable table = tables.get(hold.table);
       if (!bindsAll(table.atom)) {
         proposeAll(hold.start);
-      } else if (propose(table.atom, table.crowded.key(hold.crowd), hold.start, hold.holder)) {
+      } else if (propose(
+          table.atom,
+          table.crowded.key(hold.crowd),
+          hold.start,
+          hold.holder,
+          !table.crowded.isUncovered(hold.crowd))) {
         table.crowded.settle(hold.crowd);
       }
     }
     for (;
         unproposed != NULL && !watch.shard().effort().exhausted();
         unproposed = lead.crowded.after(unproposed)) {
-      if (propose(lead.atom, lead.crowded.key(unproposed), unproposedFrom, null)) {
+      if (propose(lead.atom, lead.crowded.key(unproposed), unproposedFrom, null, false)) {
         lead.crowded.settle(unproposed);
       }
     }
@@ -204,7 +209,8 @@ public final class HoldProposer {
   }
 
   /** Returns whether the key needs no further proposal. */
-  private boolean propose(Atom atom, String key, SweepPosition start, @Nullable Timeline holder) {
+  private boolean propose(
+      Atom atom, String key, SweepPosition start, @Nullable Timeline starter, boolean isCounted) {
     Binding binding = bind(atom, key);
     if (binding == null) {
       return true;
@@ -212,7 +218,9 @@ public final class HoldProposer {
     var instance = new Instance(pattern, binding);
     return !share.owns(instance, binding)
         || (lead.crowdOf(Key.of(Objects.requireNonNull(binding.keyOf(lead.atom)))) != NULL
-            && decider.propose(instance, binding, start, holder));
+            && (starter == null
+                ? decider.propose(instance, binding, start)
+                : decider.propose(instance, binding, starter, start.time(), isCounted)));
   }
 
   private @Nullable Binding bind(Atom atom, String key) {

@@ -6,6 +6,7 @@ import io.cutwatch.checker.index.PackedPoint;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.match.elimination.WallLimits;
 import io.cutwatch.checker.match.keys.KeyIndex;
+import io.cutwatch.checker.match.keys.Newcomer;
 import io.cutwatch.checker.match.keys.TrackedIntervals;
 import io.cutwatch.checker.match.keys.Tracks;
 import io.cutwatch.checker.match.pattern.Literal;
@@ -51,6 +52,23 @@ final class LaneTracks {
     table.crowded.useLane(crowd, lane);
     index.addInterval(flag, Key.of(keyOf(crowd, lane)), start, 0, WallLimits.UNLIMITED);
     return lane;
+  }
+
+  /** The same for the index's newcomer. */
+  int arrive(long crowd, long start) {
+    int lane = begin(crowd, start);
+    index.succession().advance(track(crowd, index.newcomer().process(), lane));
+    return lane;
+  }
+
+  /** As {@link Lanes#areFewerThan}. */
+  boolean areFewerThan(int count, long crowd, Newcomer start) {
+    index.newcomer().arrive(start.process(), start.start(), start.wall());
+    int lacking = count;
+    for (int lane = 0; lane < table.crowded.lanes(crowd) && lacking > 0; lane++) {
+      lacking -= index.countRivals(flag, keyOf(crowd, lane), any -> true, lacking);
+    }
+    return lacking > 0;
   }
 
   private boolean isTaken(long track, long time) {

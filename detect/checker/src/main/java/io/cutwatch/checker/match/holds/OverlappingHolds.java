@@ -51,6 +51,9 @@ final class OverlappingHolds extends HoldTable {
   private final LaneTracks lanes;
   private final int count;
 
+  /** With other terms, a key may stay far over the count. At so many chains, linking stops. */
+  private final long chainsToUncover;
+
   /** By timeline: the time of the last restart or gap that was taken. */
   private long[] cleared = {};
 
@@ -78,6 +81,11 @@ final class OverlappingHolds extends HoldTable {
   OverlappingHolds(Join.Context context, Atom atom, int ordinal) {
     super(context.watch(), atom, context.pattern().termOf(atom), ordinal);
     count = context.pattern().count(atom);
+    boolean mayUncover = context.pattern().looseAtoms().size() > 1;
+    chainsToUncover =
+        mayUncover
+            ? count + Math.max(count, run.thresholds().shortcuts().crowd() / 4L)
+            : Long.MAX_VALUE;
     index =
         new KeyIndex(
             watch,
@@ -123,18 +131,22 @@ final class OverlappingHolds extends HoldTable {
     newcomer.arrive(change);
     arriving = change;
     long start = PackedPoint.of(change.timeline(), change.time());
-    final boolean tooFew = chains.add(count);
-    int chainCount = chains.chains();
+    boolean isCovered = !crowded.isUncovered(row.get(CROWD));
+    final boolean tooFew = isCovered && chains.add(count);
+    int chainCount = isCovered ? chains.chains() : row.tails();
     if (chainCount - count >= MANY_SPARE_CHAINS) {
       largestCrowd = Math.max(largestCrowd, chainCount);
     }
+    if (chainCount >= chainsToUncover && row.get(CROWD) != NULL) {
+      crowded.uncover(row.get(CROWD));
+    }
     int tail = row.addTail();
-    row.set(tail, PREDECESSOR, chains.predecessor());
+    row.set(tail, PREDECESSOR, isCovered ? chains.predecessor() : 0);
     row.set(tail, START, start);
     row.set(tail, KEY, KeyPrint.low(change.key()));
     row.open(tail, change.value());
     if (row.get(CROWD) != NULL) {
-      row.setLane(tail, lanes.begin(row.get(CROWD), start));
+      row.setLane(tail, lanes.arrive(row.get(CROWD), start));
     }
     if (tooFew) {
       return NULL;
@@ -165,7 +177,7 @@ final class OverlappingHolds extends HoldTable {
       missedEnd = time;
     }
     row.set(LAST_ENDED, ended.add(row.get(tail, START), time, row.get(LAST_ENDED)));
-    if (count > 1) {
+    if (count > 1 && !crowded.isUncovered(row.get(CROWD))) {
       chains.end(row.get(tail, START), time, row.get(tail, PREDECESSOR), deadline);
     }
     row.end(tail, time);
@@ -251,6 +263,11 @@ final class OverlappingHolds extends HoldTable {
   @Override
   public Map<Timeline, List<Lane>> of(String key) {
     return lanes.of(crowdOf(Key.of(key)), key);
+  }
+
+  @Override
+  public boolean areFewerThan(int holds, String key, Newcomer start) {
+    return isIdle() && lanes.areFewerThan(holds, crowdOf(Key.of(key)), start);
   }
 
   @Override

@@ -12,6 +12,7 @@ import io.cutwatch.checker.match.keys.Newcomer;
 import io.cutwatch.checker.match.pattern.Atom;
 import io.cutwatch.checker.match.pattern.Binding;
 import io.cutwatch.checker.match.pattern.Pattern;
+import io.cutwatch.checker.match.quotas.QuotaDecider;
 import io.cutwatch.checker.match.variables.Join;
 import io.cutwatch.checker.scratch.HashIndex;
 import io.cutwatch.checker.scratch.Loader;
@@ -29,7 +30,10 @@ import java.util.stream.IntStream;
  * of more than n of them completes no match. That takes a few questions, where a search would look
  * at every process of the glob.
  */
-public final class Quorums {
+public final class Quorums implements QuotaDecider.Refutation {
+  /** A key's row has no more holders, since each change goes through them. */
+  private static final int MAX_HOLDERS = 16;
+
   // Words of a tail: the rise of the holder that it relieved, and of the one that that relieved; or
   // 0.
   private static final int RELIEVED = KeyRows.PREDECESSOR;
@@ -44,6 +48,10 @@ public final class Quorums {
   private final KeyRows row;
   private final Prefetch prefetch;
   private final Newcomer newcomer;
+
+  // The latest fall, and the rise that it ended if the row had that.
+  private long lastFall;
+  private long riseOfLastFall;
 
   private Quorums(Join.Context context, Atom atom, AllBut processes) {
     watch = context.watch();
@@ -71,6 +79,7 @@ public final class Quorums {
     for (Atom atom : pattern.looseAtoms()) {
       if (atom.negated()
           && pattern.termOf(atom).process() instanceof AllBut processes
+          && processes.count() < MAX_HOLDERS
           && pattern.allAtoms().filter(each -> each.negated() && each.flag() == atom.flag()).count()
               == 1) {
         all.add(new Quorums(context, atom, processes));
@@ -104,11 +113,15 @@ public final class Quorums {
       }
     }
     if (change.raises()) {
-      int holder = row.addTail();
-      row.set(holder, KeyRows.START, PackedPoint.of(change.timeline(), change.time()));
-      row.set(holder, RELIEVED, 0);
+      if (row.tails() < MAX_HOLDERS) {
+        int holder = row.addTail();
+        row.set(holder, KeyRows.START, PackedPoint.of(change.timeline(), change.time()));
+        row.set(holder, RELIEVED, 0);
+      }
       return false;
     }
+    lastFall = PackedPoint.of(change.timeline(), change.time());
+    riseOfLastFall = rise;
     if (row.tails() == 0) {
       row.free();
       return false;
@@ -121,12 +134,13 @@ public final class Quorums {
   /** The latest holder has relieved one that fell after its rise. */
   private void handOver(Change fall, long rise, long inherited) {
     int latest = 0;
-    for (int holder = 1; holder < row.tails(); holder++) {
-      latest = row.startTime(holder) > row.startTime(latest) ? holder : latest;
+    for (int other = 1; other < row.tails(); other++) {
+      latest = row.startTime(other) > row.startTime(latest) ? other : latest;
     }
+    Timeline holder = run.numbered(row.timeline(latest));
     if (watch
         .handoffs()
-        .follows(fall.timeline(), fall.time(), row.timeline(latest), row.startTime(latest))) {
+        .plainlyFollows(fall.process(), fall.time(), holder, row.startTime(latest))) {
       row.set(latest, RELIEVED, rise);
       row.set(latest, RELIEVED_BEFORE, inherited);
     }
@@ -135,6 +149,24 @@ public final class Quorums {
   /** Whether the index's newcomer completes no match under this binding. */
   public boolean stands(Binding binding) {
     return row.select(Key.of(Objects.requireNonNull(binding.keyOf(atom)))) && followsEnough();
+  }
+
+  /** Under FOR, holders that came soon enough after a start rule it out too. */
+  @Override
+  public boolean refutes(Binding binding, long leastWall, boolean butTheNewcomer) {
+    boolean hadOneMore = butTheNewcomer && newcomer.point() == lastFall && riseOfLastFall != 0;
+    int lacking = hadOneMore && isInTime(riseOfLastFall, leastWall) ? most : most + 1;
+    boolean isHeld = row.select(Key.of(Objects.requireNonNull(binding.keyOf(atom))));
+    for (int holder = 0; isHeld && holder < row.tails(); holder++) {
+      lacking -= isInTime(row.get(holder, KeyRows.START), leastWall) ? 1 : 0;
+    }
+    return lacking <= 0;
+  }
+
+  private boolean isInTime(long rise, long startWall) {
+    Timeline process = run.numbered(PackedPoint.timeline(rise));
+    return lastsUntilItsFall(process, PackedPoint.time(rise))
+        && watch.limits().excludesEnd(process, PackedPoint.time(rise), startWall);
   }
 
   private boolean followsEnough() {
@@ -162,7 +194,7 @@ public final class Quorums {
   private boolean isBehindNewcomer(long rise) {
     return watch
         .handoffs()
-        .follows(
+        .followsInTime(
             newcomer.process().number(),
             newcomer.start(),
             PackedPoint.timeline(rise),

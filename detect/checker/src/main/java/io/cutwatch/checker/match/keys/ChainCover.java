@@ -598,7 +598,7 @@ public final class ChainCover {
             time(point),
             run.numbered(timeline(earlier)),
             time(earlier))
-        : handoffs.follows(timeline(point), time(point), timeline(earlier), time(earlier));
+        : handoffs.followsInTime(timeline(point), time(point), timeline(earlier), time(earlier));
   }
 
   public void save(Saver out) {

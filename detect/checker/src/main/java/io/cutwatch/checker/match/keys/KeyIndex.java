@@ -24,8 +24,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** The on-disk index of a pattern with variables: who held which key, and when. */
@@ -421,6 +423,22 @@ public final class KeyIndex {
     }
   }
 
+  /** How many wanted processes may have held the key beside the newcomer, if fewer than enough. */
+  public int countRivals(int flag, String key, Predicate<Timeline> wanted, int enough) {
+    var rivals = new LongArrayList();
+    forEachRival(flag, key, new BitSet(), rivals::addLong);
+    int count = 0;
+    for (int i = 0; i < rivals.size() && count < enough; i++) {
+      long track = rivals.getLong(i);
+      if (wanted.test(tracks.timeline(track)) && newcomer.mayOverlap(track)) {
+        count++;
+      } else {
+        succession.visitedInVain(track);
+      }
+    }
+    return count;
+  }
+
   /** At least the processes on whose shelves the flag may overlap the newcomer, with any key. */
   public List<Timeline> rivalsOfAnyKey(int flag) {
     return tracks.holdersOf(flag, newcomer).rivals();
@@ -480,6 +498,10 @@ public final class KeyIndex {
 
   public Succession succession() {
     return succession;
+  }
+
+  public int flagOf(long track) {
+    return groups.flag(tracks.group(track));
   }
 
   public String keyOf(long track) {

@@ -12,10 +12,10 @@ public interface SeekableIntervals extends Intervals {
   void moveTo(long time);
 
   /** From now on a search pauses when this effort is spent. */
-  void paceBy(Effort effort);
+  default void paceBy(Effort effort) {}
 
   /** Lets a search that has paused go on. */
-  void resume();
+  default void resume() {}
 
   /** The last change of its flags that passes a test which, once failed, no later time passes. */
   long lastChange(LongPredicate test);

@@ -52,6 +52,14 @@ public final class Instance {
     idLow = open.idLow;
   }
 
+  /** The same terms, with the high half of another's id. */
+  public Instance(Instance own, long idHigh) {
+    literals = own.literals;
+    quotas = own.quotas;
+    this.idHigh = idHigh;
+    idLow = own.idLow;
+  }
+
   /** Bindings whose terms differ only in those that a quota has too are reported as this one. */
   public Instance withoutImplied(RunIndex run) {
     List<Literal> own = literals.stream().filter(each -> !implies(each, run)).toList();

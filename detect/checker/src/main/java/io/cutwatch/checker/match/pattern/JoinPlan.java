@@ -136,9 +136,10 @@ public final class JoinPlan {
     BitSet flags = new BitSet();
     if (pattern.sweepsStarts()
         || triggers.stream().map(Atom::processVariable).distinct().count() > 1) {
-      triggers.stream()
-          .filter(atom -> atom.flag() != Atom.EXISTS && atom.processVariable() != NO_VARIABLE)
-          .forEach(atom -> flags.set(atom.flag()));
+      (pattern.hasHolds() ? pattern.triggers() : triggers)
+          .stream()
+              .filter(atom -> atom.flag() != Atom.EXISTS && atom.processVariable() != NO_VARIABLE)
+              .forEach(atom -> flags.set(atom.flag()));
     }
     if (!isLong()) {
       triggers.stream()

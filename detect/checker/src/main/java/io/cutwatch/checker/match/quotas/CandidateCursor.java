@@ -55,19 +55,24 @@ final class CandidateCursor {
     }
     Span span = goal.sources().span(number, part);
     Handoffs handoffs = watch.handoffs();
-    done =
+    handoffs.patience().begin();
+    boolean tooLate =
         scope.isTooLate(source.demand(), span)
             || scope.forced().stream().anyMatch(each -> each.span().precedes(span, handoffs))
             || !goal.isNoLater(part);
-    if (done) {
-      return null;
-    }
-    CandidateSources.pass(part);
     boolean fits =
-        span.startWall <= span.deadline
+        !tooLate
+            && span.startWall <= span.deadline
             && !goal.isOutOfScope(span)
             && !scope.isTooEarly(source.demand(), span)
             && scope.forced().stream().allMatch(each -> span.mayOverlap(each.span(), handoffs));
+    if (handoffs.patience().ranOut()) {
+      return null;
+    }
+    done = tooLate;
+    if (!done) {
+      CandidateSources.pass(part);
+    }
     return fits ? new Candidate(source.demand(), span) : null;
   }
 }

@@ -20,6 +20,7 @@ import io.cutwatch.checker.match.pattern.Instance;
 import io.cutwatch.checker.match.pattern.Literal;
 import io.cutwatch.checker.match.results.Gaps;
 import io.cutwatch.checker.match.variables.Join;
+import io.cutwatch.model.Clocks.Distance;
 import io.cutwatch.model.Gap;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -28,6 +29,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BiFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +38,7 @@ import org.jspecify.annotations.Nullable;
  * The intervals that could meet the demands of one instance, as the index had them when this was
  * made. A sweep chooses among those, however many turns it takes.
  */
-final class CandidateSources {
+public final class CandidateSources {
   /** One demand's part on one process, or one lane of its holds. */
   record Source(int demand, Timeline process, Lanes.Lane lane, long through) {}
 
@@ -67,8 +69,10 @@ final class CandidateSources {
     }
   }
 
+  final Join.Context context;
+  final WatchContext watch;
   private final List<Party> parties = new ArrayList<>();
-  private final WatchContext watch;
+
   private final KeyIndex index;
   private final ToLongFunction<Timeline> indexedThrough;
   private final List<Demand> demands;
@@ -77,7 +81,12 @@ final class CandidateSources {
   /** The processes that several demands could choose. */
   private final BitSet shared = new BitSet();
 
-  CandidateSources(Join.Context context, List<Demand> demands) {
+  /** {@code intervals} are those of a part, with every change up to a time. */
+  CandidateSources(
+      Join.Context context,
+      List<Demand> demands,
+      BiFunction<List<Literal>, Long, SeekableIntervals> intervals) {
+    this.context = context;
     watch = context.watch();
     index = context.index();
     indexedThrough = context.indexedThrough();
@@ -92,7 +101,9 @@ final class CandidateSources {
         Party party = Party.of(process, context);
         parties.add(party);
         for (Lanes.Lane lane :
-            lanes == null ? partOf(demand, process) : lanes.getOrDefault(process, List.of())) {
+            lanes == null
+                ? partOf(demand, process, intervals)
+                : lanes.getOrDefault(process, List.of())) {
           own.add(new Source(sources.size(), process, lane, party.through));
         }
         if (demand.holds() == null) {
@@ -106,7 +117,10 @@ final class CandidateSources {
   }
 
   /** None if the process has never raised a flag that the part needs. */
-  private List<Lanes.Lane> partOf(Demand demand, Timeline process) {
+  private List<Lanes.Lane> partOf(
+      Demand demand,
+      Timeline process,
+      BiFunction<List<Literal>, Long, SeekableIntervals> intervals) {
     List<Literal> part = demand.partOn(process);
     watch.shard().effort().spend(Join.LOOKUP_EFFORT);
     boolean lacksOne =
@@ -115,7 +129,7 @@ final class CandidateSources {
                 term -> !term.negated() && index.track(process, term.flag(), term.key()) == NULL);
     return lacksOne
         ? List.of()
-        : List.of(new Lanes.Lane(0, through -> new TrackedIntervals(part, index, through)));
+        : List.of(new Lanes.Lane(0, through -> intervals.apply(part, through)));
   }
 
   List<Demand> demands() {
@@ -200,6 +214,16 @@ final class CandidateSources {
         head.isEndless()
             ? WallLimits.UNLIMITED
             : limits.deadline(process, end, head.through(), wholePart);
+    if (head.isOpen()
+        && !head.isEndless()
+        && limits.findsOutages()
+        && !watch.outages().holdsWhileDown(head)) {
+      long ofLife = limits.deadlineOfLife(process, head.start());
+      deadline =
+          ofLife == WallLimits.UNLIMITED
+              ? ofLife
+              : watch.run().clocks().latest(ofLife, 0, Distance.APART);
+    }
     if (wholePart) {
       deadline = Math.min(deadline, watch.outages().deadlineOf(head));
     }
@@ -259,6 +283,16 @@ final class CandidateSources {
                 .allMatch(t -> t.isOpened() || t.readProgress().unreadBytes() == 0)
             && parties.stream().allMatch(party -> party.isKnownThrough(wall))
             && (absent().findAny().isEmpty() || watch.outages().knowsEveryLifeBy(wall)));
+  }
+
+  /** A wall time before which FOR counts for no start from this moment on. */
+  long leastWallFrom(SweepPosition moment) {
+    // What begins with a life may count from before that.
+    boolean mayGoBack =
+        parties.stream()
+            .anyMatch(
+                p -> p.process.wallAt(p.process.breaks().lastSplit(p.through)) >= moment.wall());
+    return mayGoBack ? NO_WALL : moment.wall();
   }
 
   /** A process that may yet show such a start, or null. */

@@ -76,6 +76,7 @@ final class Demands {
                 some.count(),
                 membersOf(some.glob()),
                 List.of(quota.value()),
+                some.glob(),
                 holds.get(instance.quotas().indexOf(quota)),
                 findsOutages && quota.value().negated()));
       } else if (quota.processes() instanceof AllBut most) {
@@ -85,7 +86,13 @@ final class Demands {
                 most.glob(),
                 first -> names.stream().flatMap(name -> run.named(name).stream()).toList());
         demands.add(
-            new Demand(names.size() - most.count(), processes, List.of(quota.value()), null, true));
+            new Demand(
+                names.size() - most.count(),
+                processes,
+                List.of(quota.value()),
+                most.glob(),
+                null,
+                true));
       }
       for (String name : run.namedBy(quota.processes())) {
         named.computeIfAbsent(name, first -> new ArrayList<>()).add(quota.value());

@@ -1,6 +1,7 @@
 package io.cutwatch.checker.match.quotas;
 
 import io.cutwatch.checker.index.Timeline;
+import io.cutwatch.checker.match.keys.Newcomer;
 import io.cutwatch.checker.match.keys.SeekableIntervals;
 import java.util.List;
 import java.util.Map;
@@ -16,4 +17,9 @@ public interface Lanes {
 
   /** For each process that has held the key. */
   Map<Timeline, List<Lane>> of(String key);
+
+  /** True only if fewer lanes of the key have a hold that may overlap this start. */
+  default boolean areFewerThan(int count, String key, Newcomer start) {
+    return false;
+  }
 }

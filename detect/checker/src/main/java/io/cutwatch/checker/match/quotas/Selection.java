@@ -1,5 +1,6 @@
 package io.cutwatch.checker.match.quotas;
 
+import io.cutwatch.checker.causality.Patience;
 import io.cutwatch.checker.match.elimination.Shard;
 import io.cutwatch.checker.match.elimination.Span;
 import io.cutwatch.checker.match.variables.Antichain;
@@ -108,7 +109,12 @@ final class Selection {
       return;
     }
     Span chosen = candidates.get(decisions.get(decisions.size() - 1).candidate).span;
-    if (!chosen.mayOverlap(other.span, shard.handoffs())) {
+    Patience patience = shard.handoffs().patience();
+    patience.begin();
+    boolean overlaps = chosen.mayOverlap(other.span, shard.handoffs());
+    if (patience.ranOut()) {
+      compared = index;
+    } else if (!overlaps) {
       strike(index);
       if (left[other.demand] < lacking[other.demand]) {
         backtrack();

@@ -1,7 +1,5 @@
 package io.cutwatch.checker.match.quotas;
 
-import static java.util.Objects.requireNonNull;
-
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.match.elimination.Intervals;
 import io.cutwatch.checker.match.elimination.SweepPosition;
@@ -9,25 +7,21 @@ import io.cutwatch.checker.match.elimination.WatchContext;
 import io.cutwatch.checker.match.keys.SeekableIntervals;
 import io.cutwatch.checker.match.keys.TrackedIntervals;
 import io.cutwatch.checker.match.pattern.LeastBinding;
-import io.cutwatch.checker.match.variables.Join;
 import java.util.Comparator;
 import java.util.Iterator;
-import java.util.Objects;
 import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the match to report for one instance with quotas. It takes the starts of all intervals that
- * could have a part in one order, and gives each a {@link LastStartSearch} as the last start of a
- * match.
+ * Finds the match to report for an instance that need have no earliest one. It takes the starts of
+ * all intervals that could have a part in one order, and tries each as the last start of a match.
  *
  * <p>The order is by the wall clock, since only on that can an idle process be known to have passed
- * a point. So all checkers find the same first match. Where clocks disagree with causality, one
- * that precedes it can come later in that order, and so the sweep goes on through its past.
+ * a point. So all checkers find the same first match.
  *
  * <p>A sweep can be left at any point, and goes on if no change has been taken meanwhile.
  */
-final class Sweep {
+public abstract class Sweep {
   record Start(SweepPosition moment, CandidateSources.Source source) implements Comparable<Start> {
     private static final Comparator<Start> ORDER =
         Comparator.comparing(Start::moment)
@@ -51,98 +45,52 @@ final class Sweep {
   private record Seeking(
       SweepPosition moment, CandidateSources.Source source, SeekableIntervals part) {}
 
-  private final LastStartSearch.Tools tools;
-  private final WatchContext watch;
-  private final CandidateSources candidateSources;
+  protected final WatchContext watch;
+  final CandidateSources sources;
+
+  /** The run's version when it was begun. */
+  final long begunIn;
+
   private final SweepPosition from;
-  private final boolean canonical;
   private final boolean awaitsResumes;
   private final Iterator<CandidateSources.Source> unqueued;
   private final PriorityQueue<Cursor> cursors =
       new PriorityQueue<>(Comparator.comparing(Cursor::start));
-
-  private final PrefixCover cover;
-  private long searchEffort;
   private @Nullable Seeking seeking;
-  private @Nullable LastStartSearch lastStartSearch;
-  private LastStartSearch.@Nullable Match best;
   private @Nullable SweepPosition retryFrom;
   private @Nullable Timeline awaited;
-  private boolean awaitsOthers;
-  private boolean passedOver;
   private boolean finished;
 
-  /** Goes through what was passed over again, for a choice that could precede the match. */
-  private @Nullable Sweep review;
-
-  /**
-   * @param canonical all checkers must find the same match, and one that no other precedes
-   * @param awaitsResumes nothing will propose the instance when a gap ends
-   */
-  Sweep(
-      LastStartSearch.Tools tools,
-      CandidateSources candidateSources,
-      SweepPosition from,
-      boolean canonical,
-      boolean awaitsResumes) {
-    this.tools = tools;
-    watch = tools.watch;
-    this.candidateSources = candidateSources;
+  /** With {@code awaitsResumes}, nothing will propose the instance when a gap ends. */
+  protected Sweep(CandidateSources sources, SweepPosition from, boolean awaitsResumes) {
+    watch = sources.watch;
+    this.sources = sources;
     this.from = from;
-    cover = new PrefixCover(watch.shard(), candidateSources);
-    this.canonical = canonical;
     this.awaitsResumes = awaitsResumes;
-    unqueued = candidateSources.all().toList().iterator();
+    begunIn = watch.run().version();
+    unqueued = sources.all().toList().iterator();
   }
 
-  /** Returns false if the effort ran out before it was done. */
+  /** Does some of the work on the start of this head. At the end of that, it passes or stops. */
+  protected abstract void tryAsLast(SeekableIntervals head);
+
+  /** Sweeps on, and reports a match if it is time to. False if the effort ran out first. */
   boolean advance() {
-    if (!takeStarts()) {
-      return false;
-    }
-    if (review == null && passedOver && best != null) {
-      review = new Sweep(tools, candidateSources, requireNonNull(retryFrom), canonical, false);
-      review.best = best;
-    }
-    return review == null || review.takeStarts();
-  }
-
-  private boolean takeStarts() {
     while (!finished && !watch.shard().effort().exhausted()) {
-      Cursor next = cursors.peek();
       if (seeking != null) {
         queue(seeking);
       } else if (unqueued.hasNext()) {
         CandidateSources.Source source = unqueued.next();
-        SeekableIntervals part = candidateSources.from(from, source);
+        SeekableIntervals part = sources.from(from, source);
         part.paceBy(watch.shard().effort());
         queue(new Seeking(from, source, part));
-      } else if (next == null) {
+      } else if (cursors.isEmpty()) {
         finished = true;
-      } else if (lastStartSearch == null) {
-        if (!cover.advance()) {
-          begin(next);
-        }
       } else {
-        search(lastStartSearch, next);
+        tryAsLast(cursors.element().part);
       }
     }
     return finished;
-  }
-
-  private void search(LastStartSearch search, Cursor current) {
-    long before = watch.shard().effort().total();
-    boolean done = search.advance();
-    searchEffort += watch.shard().effort().total() - before;
-    if (done) {
-      conclude(search, current);
-    }
-  }
-
-  private void pass(Cursor current) {
-    cursors.remove();
-    CandidateSources.pass(current.part);
-    queue(new Seeking(current.start.moment, current.start.source, current.part));
   }
 
   private void queue(Seeking sought) {
@@ -160,100 +108,64 @@ final class Sweep {
     }
   }
 
-  private void begin(Cursor next) {
-    watch.shard().effort().spend(Join.LOOKUP_EFFORT);
-    SeekableIntervals part = next.part;
-    var goal =
-        new LastStartSearch.Goal(
-            tools, candidateSources, next.start, best, () -> mayPassOver(next.start.moment));
-    if (!goal.isNoLater(part) || watch.endedBefore(part.timeline(), part.start())) {
-      cursors.remove();
-    } else if (cover.rulesOut(next.start)) {
-      pass(next);
-    } else {
-      searchEffort = 0;
-      lastStartSearch = new LastStartSearch(goal, candidateSources.span(0, part));
-    }
+  /** The one that is being tried. */
+  final Start start() {
+    return cursors.element().start;
   }
 
-  /**
-   * A gap waits for the other processes as a match does. Their history may show a match that comes
-   * first, and a checker that has it never gets this far.
-   */
-  private boolean mayPassOver(SweepPosition last) {
-    return !canonical || best != null || candidateSources.isKnownThrough(last.wall());
+  /** Goes on to the next start. */
+  protected final void pass() {
+    Cursor current = cursors.remove();
+    CandidateSources.pass(current.part);
+    queue(new Seeking(current.start.moment, current.start.source, current.part));
   }
 
-  private void conclude(LastStartSearch done, Cursor current) {
-    lastStartSearch = null;
-    LastStartSearch.Match match = done.match();
-    SweepPosition moment = current.start.moment;
-    passedOver |= done.passedOver();
-    if (match != null || done.awaited() != null || done.passedOver() || done.isPremature()) {
-      retryFrom = SweepPosition.earlier(retryFrom, moment);
-    }
-    if (done.awaited() != null) {
-      awaited = done.awaited();
-      best = null;
-      finished = true;
-    } else if (match == null ? done.isPremature() : canonical && !isSafe(match, moment)) {
-      best = null;
-      finished = true;
-      awaitsOthers = true;
-    } else if (match == null) {
-      cover.earn(searchEffort);
-      pass(current);
-    } else {
-      best = match;
-      finished = !canonical;
-    }
+  /** Goes on without the later starts of the same source. */
+  final void passSource() {
+    cursors.remove();
   }
 
-  private boolean isSafe(LastStartSearch.Match match, SweepPosition last) {
-    return best != null
-        || (candidateSources.isKnownThrough(last.wall())
-            && candidateSources.hasPastOf(match.parts()));
+  /** A later sweep must try this start again. */
+  protected final void leaveOpen() {
+    retryFrom = SweepPosition.earlier(retryFrom, start().moment);
   }
 
-  /** Once the sweep is done: the match to report, if it is time to. */
-  LastStartSearch.@Nullable Match best() {
-    return best;
+  /** Ends the sweep at this start, which may need more of some history. */
+  protected final void stop(@Nullable Timeline needed) {
+    leaveOpen();
+    awaited = needed;
+    finished = true;
+  }
+
+  /** Whether no history has come since it was begun. */
+  protected final boolean isFresh() {
+    return begunIn == watch.run().version();
   }
 
   /** Where a later sweep must begin, or null if only a further start can bring a match. */
-  @Nullable SweepPosition rest() {
-    Cursor next = cursors.peek();
+  final @Nullable SweepPosition rest() {
     if (unqueued.hasNext()) {
       return from;
     }
     if (seeking != null) {
       return SweepPosition.earlier(retryFrom, seeking.moment);
     }
-    return finished || next == null
+    return finished || cursors.isEmpty()
         ? retryFrom
-        : SweepPosition.earlier(retryFrom, next.start.moment);
+        : SweepPosition.earlier(retryFrom, start().moment);
   }
 
-  CandidateSources candidateSources() {
-    return candidateSources;
-  }
-
-  @Nullable Timeline awaited() {
+  final @Nullable Timeline awaited() {
     return awaited;
   }
 
-  /**
-   * Whether it has a match or a gap, but history that is yet to arrive could show an earlier match.
-   */
+  /** Whether it has a match or a gap, but any other process could yet show an earlier match. */
   boolean awaitsOthers() {
-    return awaitsOthers;
+    return false;
   }
 
-  /**
-   * Whether a choice that was {@link LastStartSearch#passedOver} would precede the match. For what
-   * unread history may hide in the match's past, see {@link CandidateSources#gapsBefore}.
-   */
-  boolean mayBePreceded() {
-    return review == null ? passedOver : review.passedOver || !Objects.equals(review.best, best);
+  /** In plain words; empty if nothing in particular. */
+  protected String waitingFor() {
+    return awaited == null ? "" : "more history from " + awaited.describe();
   }
 }

@@ -1,6 +1,7 @@
 package io.cutwatch.checker.match.variables;
 
 import io.cutwatch.checker.causality.Cone;
+import io.cutwatch.checker.causality.Patience;
 import io.cutwatch.checker.match.elimination.Shard;
 import io.cutwatch.checker.match.elimination.Span;
 import java.util.BitSet;
@@ -76,19 +77,27 @@ public final class Antichain {
         seekers.addInt(next);
         seeker = 0;
       }
-      seek(seekers.getInt(seeker++));
+      Patience patience = shard.handoffs().patience();
+      patience.begin();
+      boolean found = seek(seekers.getInt(seeker));
+      boolean asksAgain = patience.ranOut();
+      if (found) {
+        placed();
+      } else if (!asksAgain && ++seeker == seekers.size()) {
+        seekers.forEachOrderedInt(stuck::set);
+        placed();
+      }
     }
     return true;
   }
 
-  private void seek(int span) {
+  private boolean seek(int span) {
     shard.effort().spend(1L + tails.size());
     for (int i = tails.size() - 1; i >= 0; i--) {
       if (precedes(tails.getInt(i), span)) {
         relink(tails.removeAt(i), span);
         visited.forEachOrderedInt(passed::clear);
-        placed();
-        return;
+        return true;
       }
     }
     shard.effort().spend(span);
@@ -100,10 +109,7 @@ public final class Antichain {
         visited.addInt(other);
       }
     }
-    if (seeker == seekers.size()) {
-      seekers.forEachOrderedInt(stuck::set);
-      placed();
-    }
+    return false;
   }
 
   /** Puts the span after the tail, and hands each place that this frees to the one that asked. */
@@ -131,7 +137,8 @@ public final class Antichain {
     boolean precedes = span.precedes(spans.get(other), shard.handoffs());
     if (!precedes
         && ++refusals[one] == shard.run().thresholds().cap(REFUSALS_TO_ASK_ALL)
-        && !pastOfAll().reaches(span.timeline, span.end)) {
+        && !pastOfAll().reaches(span.timeline, span.end)
+        && !shard.handoffs().patience().isOut()) {
       refusals[one] = PRECEDES_NONE;
     }
     return precedes;

@@ -20,7 +20,7 @@ public interface Decisions {
     return false;
   }
 
-  /** The index has taken a rise or a fall. */
+  /** The index has taken a rise, a fall, or a change that clears all flags. */
   default void took(Change change) {}
 
   /** Tries the pending instances that are due, and says whether the effort ran out first. */

@@ -1,9 +1,11 @@
 package io.cutwatch.checker.match.variables;
 
+import static io.cutwatch.checker.match.pattern.Atom.NO_VARIABLE;
 import static io.cutwatch.checker.scratch.Scratch.NULL;
 import static java.util.Objects.requireNonNull;
 
 import io.cutwatch.checker.index.Breaks;
+import io.cutwatch.checker.index.Hashes;
 import io.cutwatch.checker.index.Key;
 import io.cutwatch.checker.index.PackedPoint;
 import io.cutwatch.checker.index.Timeline;
@@ -60,12 +62,14 @@ final class Owners {
   private final RetryQueues retries;
   private final Atom term;
   private final BitSet members = new BitSet();
+  private final List<Atom> others;
   private final List<Atom> raised;
-  private final boolean isRaisedOnOneProcess;
   private final Occupants occupants;
   private final Newcomer pivot;
 
-  /** Null unless the pattern has such a term, of many processes, and no variable but its key. */
+  /**
+   * Null unless the pattern has such a term, of many processes, and no other variable for a key.
+   */
   static @Nullable Owners of(
       WatchContext watch,
       Pattern pattern,
@@ -73,9 +77,16 @@ final class Owners {
       PendingInstances pending,
       RetryQueues retries) {
     int crowd = Math.max(2, watch.run().thresholds().cap(LEAST_PROCESSES));
+    List<Integer> keys =
+        pattern
+            .allAtoms()
+            .map(Atom::keyVariable)
+            .filter(key -> key != NO_VARIABLE)
+            .distinct()
+            .toList();
     return pattern.atoms().stream()
-        .filter(atom -> pattern.variables().size() == 1)
-        .filter(atom -> atom.negated() && atom.keyVariable() == 0)
+        .filter(atom -> atom.negated() && atom.keyVariable() > NO_VARIABLE)
+        .filter(atom -> keys.equals(List.of(atom.keyVariable())))
         .collect(Collectors.groupingBy(Atom::term))
         .values()
         .stream()
@@ -99,8 +110,8 @@ final class Owners {
     tracks = index.tracks();
     term = atoms.get(0);
     atoms.forEach(atom -> members.set(requireNonNull(atom.process()).number()));
-    raised = pattern.triggers();
-    isRaisedOnOneProcess = raised.stream().map(Atom::process).distinct().count() == 1;
+    others = pattern.atoms().stream().filter(atom -> atom.term() != term.term()).toList();
+    raised = others.stream().filter(atom -> !atom.negated()).toList();
     occupants = new Occupants(watch.shard());
     pivot = new Newcomer(watch, tracks, index.lastMiss(), null);
   }
@@ -109,11 +120,13 @@ final class Owners {
    * What the binding's entry is filed under, brief or not. The whole instance is costly to hash.
    */
   Instance idOf(Binding binding) {
-    return idOf(keyOf(binding));
+    return new Instance(
+        new Instance(others.stream().map(binding::ground).toList()), hashOf(keyOf(binding)));
   }
 
-  private Instance idOf(String key) {
-    return new Instance(List.of(literal(requireNonNull(term.process()), key)));
+  /** All entries of one key have this as the high half of their ids. */
+  private static long hashOf(String key) {
+    return Hashes.of(0, key);
   }
 
   private String keyOf(Binding binding) {
@@ -142,14 +155,14 @@ final class Owners {
     }
     // A later interval of the same part brings no earlier match.
     return isBrief(entry)
-        && (isRaisedOnOneProcess
+        && (raised.stream().allMatch(atom -> binding.processOf(atom) == newcomer.process())
             || (pending.place(entry, STATE) == OWNED
                 && newcomer.excludes(processOf(entry), timeOf(entry))));
   }
 
   /** Call for each change, once the index has it. */
   void take(Change change) {
-    if (change.flag() != term.flag() || !members.get(change.timeline())) {
+    if (change.clearsFlags() || change.flag() != term.flag() || !members.get(change.timeline())) {
       return;
     }
     if (change.raises()) {
@@ -157,12 +170,13 @@ final class Owners {
     } else {
       occupants.remove(change.key(), change.timeline());
     }
-    long entry = pending.find(idOf(change.key().text()));
-    if (isBrief(entry)
-        && (pending.place(entry, STATE) == OWNED
-            ? processOf(entry) == change.process()
-            : change.raises())) {
-      review(entry);
+    for (long entry : pending.allWith(hashOf(change.key().text()))) {
+      if (isBrief(entry)
+          && (pending.place(entry, STATE) == OWNED
+              ? processOf(entry) == change.process()
+              : change.raises())) {
+        review(entry);
+      }
     }
   }
 

@@ -15,6 +15,7 @@ import io.cutwatch.checker.scratch.Scratch;
 import io.cutwatch.checker.scratch.Scratch.Arena;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.agrona.collections.LongArrayList;
 
 /**
  * The instances that were proposed but could not be decided at once, in scratch.
@@ -54,6 +55,13 @@ public final class PendingInstances {
   public long find(Instance instance) {
     return index.find(
         instance.idHigh(), pendingInstance -> scratch.get(pendingInstance) == instance.idLow());
+  }
+
+  /** Those whose ids have this high half. */
+  LongArrayList allWith(long idHigh) {
+    var all = new LongArrayList();
+    index.find(idHigh, each -> !all.addLong(each));
+    return all;
   }
 
   public long create(Instance instance, Binding binding, int parts) {

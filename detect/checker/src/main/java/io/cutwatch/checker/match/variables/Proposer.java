@@ -103,6 +103,9 @@ final class Proposer {
     if (holds == null) {
       queue(new Task(kind, flag, key, track, null));
     } else {
+      if (track != Scratch.NULL) {
+        index.succession().advance(track);
+      }
       holds.started(flag, key, index.newcomer().process(), index.newcomer().start());
     }
   }

@@ -48,6 +48,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.LongConsumer;
 import java.util.function.ToLongFunction;
+import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,6 +59,7 @@ import org.jspecify.annotations.Nullable;
 public final class VariableMatcher implements Matcher {
   private static final int CHANGE_EFFORT = 20;
   private static final int TERM_EFFORT = 30;
+  private static final int MAX_KEYS_OF_A_DEATH = 4096;
 
   /** Each step looks at so many keys for what can be freed, and at two more for each change. */
   private static final int LEAST_COLLECTED = 128;
@@ -154,7 +156,7 @@ public final class VariableMatcher implements Matcher {
     pooled = members == null ? null : new PooledDecisions(context, members, outset);
     gauges = pattern.hasGauges() ? new Gauges(context, new DerivedChanges()) : null;
     quorums = Quorums.of(context);
-    holds = pattern.hasHolds() ? new HoldProposer(context, outset) : null;
+    holds = pattern.hasHolds() ? new HoldProposer(context, outset, quorums) : null;
     if (holds != null) {
       decider = holds.decider();
     } else if (pooled != null) {
@@ -162,7 +164,7 @@ public final class VariableMatcher implements Matcher {
     } else if (gauges != null && pattern.pairedTerm() != null) {
       decider = gauges.decider(context, outset);
     } else if (pattern.hasQuotas()) {
-      decider = new QuotaDecider(context, outset, Map.of());
+      decider = new QuotaDecider(context, outset, Map.of(), quorums);
     } else {
       decider = new Decider(watch, shard, pattern, index, changes::through, outset);
     }
@@ -332,13 +334,33 @@ public final class VariableMatcher implements Matcher {
       negated.stream().forEach(flag -> wakeWaiters(process, flag));
       if (proposer.wantsSplits()) {
         index.newcomer().arrive(process, process.known());
-        proposer.begin(Proposer.Kind.SPLIT, Atom.EXISTS, "", NULL);
+        proposeDeath(process);
         if (!proposer.advance()) {
           return false;
         }
       }
     }
     return true;
+  }
+
+  /** It starts an interval only for the keys that its process had raised, if those are known. */
+  private void proposeDeath(Timeline process) {
+    Tracks tracks = index.tracks();
+    var raised = new LongArrayList();
+    boolean known =
+        !process.breaks().isInGap(process.known()) && !process.breaks().lacksKeys(process.known());
+    for (int flag : negated.stream().toArray()) {
+      known &= !index.comparesHoldersOf(flag);
+      for (long up = tracks.firstUp(process, flag); known && up != NULL; up = tracks.next(up)) {
+        known = raised.addLong(up) && raised.size() < run.thresholds().cap(MAX_KEYS_OF_A_DEATH);
+      }
+    }
+    if (!known) {
+      proposer.begin(Proposer.Kind.SPLIT, Atom.EXISTS, "", NULL);
+      return;
+    }
+    raised.forEachOrderedLong(
+        up -> proposer.begin(Proposer.Kind.FALL, index.flagOf(up), index.keyOf(up), NULL));
   }
 
   private List<Timeline> untakenDeaths() {
@@ -400,6 +422,7 @@ public final class VariableMatcher implements Matcher {
     }
     if (change.clearsFlags()) {
       flags.stream().forEach(cleared -> index.lowerAll(change, cleared, fell));
+      decider.took(change);
     } else if (change.raises()) {
       raise(change);
     } else {
@@ -412,6 +435,9 @@ public final class VariableMatcher implements Matcher {
     proposer.countRise(rise.flag());
     long track = screening.raise(rise);
     decider.took(rise);
+    if (gauges != null) {
+      gauges.rose(rise);
+    }
     if (index.expectsTurns(rise.flag())) {
       order.countRise(track == NULL);
     }

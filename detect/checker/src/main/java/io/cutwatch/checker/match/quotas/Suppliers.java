@@ -1,0 +1,137 @@
+package io.cutwatch.checker.match.quotas;
+
+import io.cutwatch.checker.index.Effort;
+import io.cutwatch.checker.index.RunIndex;
+import io.cutwatch.checker.match.changes.Change;
+import io.cutwatch.checker.match.keys.KeyIndex;
+import io.cutwatch.checker.match.keys.Newcomer;
+import io.cutwatch.checker.match.keys.SeekableIntervals;
+import io.cutwatch.checker.match.pattern.FlagValue;
+import io.cutwatch.checker.match.pattern.Literal;
+import io.cutwatch.checker.match.variables.Join;
+import io.cutwatch.watch.Glob;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Shows that some demand has too few intervals that may overlap the index's newcomer. It looks only
+ * at the processes that have lately had one. See journal/every-form.md.
+ */
+public final class Suppliers {
+  /** A longer part is left to the sweep, which looks at it once for all the starts of a step. */
+  private static final int MAX_TERMS = 16;
+
+  /** So many are looked at even when the turn is over, since a sweep costs far more. */
+  private static final int FEW_DEMANDS = 4;
+
+  /** The {@link NonHolders} have at most so many bits for their processes, and 16,384 keys. */
+  private static final int MAX_BITS = 1 << 22;
+
+  private static final int LEAST_BITS_PER_KEY = 256;
+
+  /** A look at non-holders that fails is paid for by passing one start for each so much effort. */
+  private static final int EFFORT_PER_PASS = 200;
+
+  private record Term(Glob among, int flag, String key, boolean byName) {}
+
+  private final Join.Context context;
+  private final LastStartSearch.Tools tools;
+  private final KeyIndex index;
+  private final Newcomer newcomer;
+  private final Effort effort;
+  private final RunIndex run;
+  private final Map<Term, NonHolders> nonHolders = new HashMap<>();
+
+  /** The terms of those, with no key. */
+  private final Set<Term> negated = new HashSet<>();
+
+  private long outlineVersion;
+  private long passesLeft;
+
+  Suppliers(Join.Context context, LastStartSearch.Tools tools) {
+    this.tools = tools;
+    this.context = context;
+    index = context.index();
+    newcomer = index.newcomer();
+    effort = context.watch().shard().effort();
+    run = context.watch().run();
+  }
+
+  /** With {@code areHoldsCounted}, the demands for holds are left out. */
+  boolean areTooFew(List<Demand> demands, boolean areHoldsCounted) {
+    for (int i = 0; i < demands.size() && (i < FEW_DEMANDS || !effort.exhausted()); i++) {
+      int next = (tools.scarce + i) % demands.size();
+      Demand demand = demands.get(next);
+      if (!(areHoldsCounted && demand.holds() != null) && areTooFew(demand)) {
+        tools.scarce = next;
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean areTooFew(Demand demand) {
+    FlagValue value = demand.values().get(0);
+    Lanes holds = demand.holds();
+    Glob among = demand.among();
+    if (holds != null) {
+      return holds.areFewerThan(demand.count(), value.key(), newcomer);
+    }
+    if (among == null || demand.processes().size() <= run.thresholds().shortcuts().crowd()) {
+      return demand.values().size() <= run.thresholds().cap(MAX_TERMS)
+          && demand.processes().stream()
+                  .filter(each -> maySupply(context, demand.partOn(each)))
+                  .limit(demand.count())
+                  .count()
+              < demand.count();
+    }
+    if (value.negated()) {
+      return passesLeft-- <= 0 && haveTooFewNonHolders(demand, among, value);
+    }
+    return index.countRivals(
+            value.flag(), value.key(), holder -> among.matches(holder.process()), demand.count())
+        < demand.count();
+  }
+
+  /** False only if the local part has no interval that may overlap the newcomer. */
+  public static boolean maySupply(Join.Context context, List<Literal> literals) {
+    SeekableIntervals part = NonHolders.besideNewcomer(context, literals);
+    return part.findHead() || NonHolders.isUnknown(part);
+  }
+
+  private boolean haveTooFewNonHolders(Demand demand, Glob among, FlagValue value) {
+    if (outlineVersion != run.outlineVersion()
+        || nonHolders.size() > MAX_BITS / Math.max(LEAST_BITS_PER_KEY, run.all().size())) {
+      outlineVersion = run.outlineVersion();
+      nonHolders.clear();
+    }
+    negated.add(new Term(among, value.flag(), "", demand.byName()));
+    long before = effort.total();
+    boolean tooFew =
+        nonHolders
+            .computeIfAbsent(
+                new Term(among, value.flag(), value.key(), demand.byName()),
+                first -> new NonHolders(context, demand))
+            .areFewerThan(demand.count());
+    passesLeft = tooFew ? 0 : (effort.total() - before) / EFFORT_PER_PASS;
+    return tooFew;
+  }
+
+  /** Call for each change, once the index has it. */
+  void took(Change change) {
+    if (change.clearsFlags()) {
+      nonHolders.values().forEach(each -> each.activate(change.timeline()));
+    } else if (!change.raises()) {
+      for (Term term : negated) {
+        NonHolders own =
+            nonHolders.get(new Term(term.among, change.flag(), change.key().text(), term.byName));
+        if (own != null) {
+          own.activate(change.timeline());
+        }
+      }
+    }
+  }
+}

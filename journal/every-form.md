@@ -1,0 +1,60 @@
+# A bound for every form
+
+## The problem
+
+Eight watches had been mended one at a time, each after a tester, a model, had found it far behind. No other form of the manual had been timed.
+So `measuring/benchmarks/forms` got a correct program for each recipe and form, and plays it through one checker in eight shapes:
+60 processes; ten times the processes, the keys or the age; and 600 processes with three hot keys, no chatter, a lag of 0.5 s between two regions, or pages of 2 s.
+
+Most forms cost 30 to 150 of effort a change in every shape. Eleven did not, and all but one of those go through a sweep, or build all parts of an `ALL NOT`.
+Counted effort for each change, with 2,000 operations a second and 100 other messages a second from each process. A play was given up after 3 s of CPU.
+
+| form | before: 60 processes | 600 | after: 60 | 600 |
+| --- | --- | --- | --- | --- |
+| `epoch@$a != epoch@$b AND serving@$a AND serving@$b` | given up | given up | 97 | 88 |
+| `AT LEAST 3 NOT up@* AND testing@driver` | 2,323 | given up | 703 | 703 |
+| `wanted[$k]@$a AND ALL NOT owns[$k]@* FOR 3s` | 215, and given up with age | given up | 155 | 155 |
+| `committed[$t]@$a AND ALL NOT prepared[$t]@*` | 592 | 4,419 | 122 | 116 |
+| `AT LEAST 1 write[$k]@* AND AT LEAST 1 read[$k]@*` | 478, and given up with age | 3,885 | 102 | 114 |
+| `AT LEAST 3 HOLDS writing[*]@* AND frozen@backup` | 1,058 | 3,645 | 79 | 204 |
+| `AT LEAST 10 depth@* > 100 FOR 10s` | 390 | 1,990 | 117 | 127 |
+| `AT LEAST 1 NOT up@* AND testing@driver FOR 5s` | 110 | 501 | 68 | 69 |
+| `term[$k]@$a = term[$k]@$b AND leader[$k]@$a AND leader[$k]@$b` | 228 | 237 | 50 | 53 |
+
+## The five kinds, and what mends each
+
+Each row above is mended by one of these alone, so the table also gives each change's own gain.
+
+1. **A value that cannot match because its flag is down.** Old and new epochs overlap on every pair of processes, and only `serving` rules them out. So each round proposed 180,000 pairs.
+   Flags on a side's process and key are now its `Guards`: a value ends when one falls, and a guard's rise counts as a new value. The barrier then works as for any gauge.
+2. **A count that looks at every process for each start.** `Suppliers` asks each term for its few recent intervals instead. A raised flag has those in its key's `Succession`, and so have the lanes of holds.
+   A negated one had nothing, so `NonHolders` sets aside the processes that have long been up, and looks for an antichain among the rest.
+3. **A count under `FOR`.** A newcomer is still open, so nothing rules it out, and its instance was swept at every step. It now sleeps until some process has been seen `FOR` later,
+   or until it has had as many proposals as there are processes, which pay for the sweep and keep it short. Under `AT MOST`, the holders that arrive meanwhile refute it with no sweep.
+4. **Holds that are over their count for good,** as readers are, while another term rules the match out. Linking them into chains was all in vain, and each no is a long search. At twice the count, such a key's cover stops.
+5. **`ALL NOT` beside a second variable.** `Owners` filed an instance under its key alone. It now files each under the key and its other terms, and a change visits all of its key.
+
+The end of a run was a sixth. Each death was proposed for every key, and a sweep did not know that a dead process's raised flag has a deadline: 1,000 keys on 60 processes took over 2 s.
+A death now proposes only the keys that it had raised.
+
+## One sweep
+
+`PairSweep` and `PairDecider` repeated `Sweep` and `QuotaDecider`. Now `SweepDecider` keeps the pending instances of both, and `Sweep` takes the starts of both.
+Each kind has only its own way to try a start as the last, and to report. A comparison thereby got the sleep under `FOR`, and both ask a long question again in a later turn.
+
+A comparison as a mere filter on a count's candidates was not built. A selection compares each pair of candidates, where a comparison seeks the other side's intervals by value.
+
+`PrefixCover` stays. Its linking is eight lines, and the rest feeds it starts in the wall clock's order, which `ChainCover` would need too.
+
+## What failed, and wrong guesses
+
+- **Fewer questions for a cover that is far over its count** took the holds of kind 4 from 3,317 to only 2,265. The one question that was left was the costly no.
+- **Dropping the rule that puts a leak's sweeps off,** as the look at other terms seemed to replace it. A leak under a bare count then took ten times the effort for four times the holds.
+- **Moving the barrier of non-holders once they were more than the count.** Under `AT MOST 30` of 600 they never are, and a change cost 15,257. It now moves once they are more than the last newcomer needed.
+- **Refuting a sleeper only when it is next tried.** Across a lag, a key had often moved again by then: 7,792 a change. A later fall now first refutes the earlier ones, which took it to 483.
+
+## What is left
+
+- A newcomer that has not heard of the barrier of a negated count looks at every process. Across a lag of 0.5 s, a change costs about 17,000.
+- A restart still proposes every key of a count with `NOT` or `AT MOST`.
+- A deadlock's waiter asks about each holder of its row of which it has not heard, and among more processes news takes longer.
