@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 final class StoreLink extends DialledLink {
   private static final int FRAME_BYTES = 128 << 10;
   private static final long QUIET_MILLIS = 1_000;
+  private static final long SAME_FAILURE_MILLIS = 300;
+  private static final long RELAPSE_MILLIS = 3_000;
   private static final long DISTRUST_MILLIS = 30_000;
   private static final long TRUSTED = Long.MAX_VALUE;
 
@@ -25,6 +27,7 @@ final class StoreLink extends DialledLink {
   private int queuedBytes;
   private Handling handling = Handling.PLAIN;
   private long sentPagesAtMillis = Long.MIN_VALUE;
+  private long failedAtMillis = Long.MIN_VALUE;
   private long distrustedUntilMillis = TRUSTED;
   private final ViewParts viewParts = new ViewParts();
   private Message.Hints hints = Message.Hints.FIRST;
@@ -107,9 +110,13 @@ final class StoreLink extends DialledLink {
     link.setPatient(patient);
   }
 
-  /** Pages that it was to relay have not arrived. */
-  void distrust(long nowMillis) {
-    distrustedUntilMillis = nowMillis + DISTRUST_MILLIS;
+  /** Once may be a hiccup, of this store or of the one that has missed the pages. */
+  void failedToRelay(long nowMillis) {
+    if (nowMillis > failedAtMillis + SAME_FAILURE_MILLIS
+        && nowMillis < failedAtMillis + RELAPSE_MILLIS) {
+      distrustedUntilMillis = nowMillis + DISTRUST_MILLIS;
+    }
+    failedAtMillis = nowMillis;
   }
 
   boolean isDistrusted() {

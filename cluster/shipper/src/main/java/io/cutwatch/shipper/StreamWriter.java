@@ -62,8 +62,10 @@ final class StreamWriter {
   /** The store that can pass its pages on to the others. Null unless they are all well. */
   private @Nullable Delivery relay;
 
-  /** Until then each store is sent the pages itself. */
+  /** Until then, and until they all hold so many pages, each store is sent them itself. */
   private long directUntilMillis;
+
+  private long directUntilHeld;
 
   private boolean relaying;
   private boolean backlog;
@@ -174,7 +176,7 @@ final class StreamWriter {
     }
     relaying = relay != null && nowMillis >= directUntilMillis;
     for (int i = 0; i < deliveries.size(); i++) {
-      relaying &= deliveries.get(i).held > 0; // Only then does it know whom to tell of a lull.
+      relaying &= deliveries.get(i).held >= directUntilHeld;
     }
     Handling handling = pressing ? Handling.PRESSING : relaying ? Handling.RELAY : Handling.PLAIN;
     int lagging = 0;
@@ -246,7 +248,7 @@ final class StreamWriter {
     if (!relaying || relay == null || held >= end() - 1) {
       return false;
     }
-    relay.link.distrust(nowMillis);
+    relay.link.failedToRelay(nowMillis);
     goDirect(nowMillis);
     backlog = true;
     return true;
@@ -262,6 +264,7 @@ final class StreamWriter {
   private void goDirect(long nowMillis) {
     relaying = false;
     directUntilMillis = nowMillis + DIRECT_MILLIS;
+    directUntilHeld = end() + 1; // A store must have had a page, to know whom to tell of a lull.
   }
 
   /** Whether another store is to bring it the pages. */

@@ -251,7 +251,7 @@ class DispatcherTest implements Clock {
   }
 
   @Test
-  void aStoreThatLacksTwoPagesGetsThemAtOnceAndAnotherRelaysFromThenOn() {
+  void aStoreThatLacksTwoPagesGetsThemAtOnce() {
     settle();
     ticks(2);
     long lacked = to("c").last().first() - 1;
@@ -261,6 +261,18 @@ class DispatcherTest implements Clock {
 
     assertThat(to("a").frames.get(0).stretches().get(0).first()).isLessThanOrEqualTo(lacked);
     assertThat(to("b").last().end()).isEqualTo(to("c").last().end());
+    settle();
+    confirmedTicks(20);
+    assertThat(frameCounts()).containsExactly(0, 0, 20);
+  }
+
+  @Test
+  void aRelayThatFailsTwiceIsReplacedForAWhile() {
+    for (int failure = 0; failure < 2; failure++) {
+      settle();
+      ticks(2);
+      lullAt("a", to("c").last().first() - 1);
+    }
     settle();
     confirmedTicks(20);
     assertThat(frameCounts()).containsExactlyInAnyOrder(0, 0, 20).endsWith(0);

@@ -26,9 +26,6 @@ final class ShipperSession implements Link.Handler {
   private final String host;
   private final String project;
 
-  /** Spreads hosts over turns, in the same way on every store. */
-  private final int share;
-
   /** The streams of which this link has brought pages that the shipper does not know to be safe. */
   private final Map<StreamId, Stream> streams = new LinkedHashMap<>();
 
@@ -37,7 +34,7 @@ final class ShipperSession implements Link.Handler {
   private @Nullable ClusterView shown;
   private Message.@Nullable Hints shownHints;
   private boolean pressing;
-  private int turnsWaited;
+  private long turn;
   private int openRequests;
 
   ShipperSession(Store store, Link link, Message.Ship greeting) {
@@ -47,7 +44,7 @@ final class ShipperSession implements Link.Handler {
     host = greeting.host();
     project = greeting.project();
     spoolIds = greeting.spoolIds();
-    share = new SplittableRandom(host.hashCode()).nextInt(Integer.MAX_VALUE);
+    turn = new SplittableRandom(host.hashCode()).nextInt(Integer.MAX_VALUE);
   }
 
   @Override
@@ -94,13 +91,9 @@ final class ShipperSession implements Link.Handler {
     store.shippers.pagesCame();
   }
 
-  /**
-   * Acknowledges once in so many turns. All of a host's stores choose the same, so that it wakes
-   * once for them.
-   */
-  void acknowledgeInTurn(long turn, long turns) {
-    if (++turnsWaited >= turns || Math.floorMod(turn + share, turns) == 0) {
-      turnsWaited = 0;
+  /** Acknowledges once in so many turns. */
+  void acknowledgeInTurn(long turns) {
+    if (++turn % turns == 0) {
       acknowledge();
     }
   }

@@ -69,9 +69,8 @@ final class Shippers {
     show();
     // Many shippers take turns, since answering all at once would keep their next pages waiting.
     long turns = hints.acknowledgementMillis() / Store.TICK_MILLIS;
-    long turn = store.clock.wallMicros() / 1_000 / Store.TICK_MILLIS;
     for (ShipperSession session : sessions) {
-      session.acknowledgeInTurn(turn, turns);
+      session.acknowledgeInTurn(turns);
     }
   }
 
