@@ -26,7 +26,11 @@ final class EvidenceBudget {
   static final int FLOOD_PER_TRIM = 16;
 
   /** A detection, and how many its watch had before. */
-  record Choice(RunWatch watch, long earlier, RecordedDetection detection) {}
+  record Choice(RunWatch watch, long earlier, RecordedDetection detection) {
+    long sequence() {
+      return detection.sequence();
+    }
+  }
 
   /** Those of a watch's detections that the trim affects, by their places among its own. */
   private record Stretch(RunWatch watch, long from, long to) {}

@@ -34,6 +34,7 @@ import io.cutwatch.wire.DetectionCodec;
 import io.cutwatch.wire.Placement;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -41,7 +42,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.locks.Lock;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /** Verifies and explains the detections whose history is about to go, and commits both. */
 final class EvidenceTaker {
@@ -68,6 +68,7 @@ final class EvidenceTaker {
 
   private final Retainer.Parts parts;
   private final HistorySource histories;
+  private final Map<Long, Verification> verified;
   private final LedgerView ledger;
   private final Run run;
   private final Retention retention;
@@ -75,7 +76,14 @@ final class EvidenceTaker {
 
   private record Verified(Choice choice, Verification result) {}
 
-  EvidenceTaker(Retainer.Parts parts, HistorySource histories, Run run, Retention retention) {
+  /** {@code verified} has the detections that earlier tries have verified, and gets more. */
+  EvidenceTaker(
+      Retainer.Parts parts,
+      HistorySource histories,
+      Map<Long, Verification> verified,
+      Run run,
+      Retention retention) {
+    this.verified = verified;
     this.histories = histories;
     this.parts = parts;
     ledger = parts.ledger().view();
@@ -138,7 +146,7 @@ final class EvidenceTaker {
   }
 
   private Optional<Evidence> evidenceOf(Choice choice) {
-    long sequence = choice.detection().sequence();
+    long sequence = choice.sequence();
     return ledger.evidenceFrom(run.name(), sequence).filter(kept -> kept.sequence() == sequence);
   }
 
@@ -168,7 +176,7 @@ final class EvidenceTaker {
   }
 
   private boolean isDue(Choice choice) {
-    long sequence = choice.detection().sequence();
+    long sequence = choice.sequence();
     // Another node may have trimmed meanwhile.
     Retention now = Objects.requireNonNull(ledger.retention(run.name()));
     return sequence > now.oldest().detections()
@@ -177,21 +185,15 @@ final class EvidenceTaker {
   }
 
   private void take(List<Choice> batch, Lock turn) {
-    HistoryCensus census;
-    List<Verification> results;
-    turn.lock();
-    try {
-      census = HistoryCensus.take(ledger, parts.peers(), run.name());
-      results = verifier(census.all()).verify(batch.stream().map(EvidenceTaker::claimOf).toList());
-    } finally {
-      turn.unlock();
-    }
-    if (results.stream().anyMatch(result -> result.outcome() != Outcome.VERIFIED)) {
-      refuseIfHistoryMayHide(census);
+    Map<Long, Verification> results = new HashMap<>(verified);
+    List<Choice> fresh =
+        batch.stream().filter(each -> !results.containsKey(each.sequence())).toList();
+    if (!fresh.isEmpty()) {
+      results.putAll(verify(fresh, turn));
     }
     List<Verified> left =
-        IntStream.range(0, batch.size())
-            .mapToObj(i -> new Verified(batch.get(i), results.get(i)))
+        batch.stream()
+            .map(each -> new Verified(each, Objects.requireNonNull(results.get(each.sequence()))))
             .collect(Collectors.toCollection(ArrayList::new));
     while (!left.isEmpty()) {
       List<Verified> next = left.subList(0, Math.min(PER_CALL, left.size()));
@@ -202,6 +204,29 @@ final class EvidenceTaker {
         next.subList(0, answers.size()).clear();
       }
     }
+  }
+
+  private Map<Long, Verification> verify(List<Choice> batch, Lock turn) {
+    HistoryCensus census;
+    List<Verification> results;
+    turn.lock();
+    try {
+      census = HistoryCensus.take(ledger, parts.peers(), run.name());
+      results = verifier(census.all()).verify(batch.stream().map(EvidenceTaker::claimOf).toList());
+    } finally {
+      turn.unlock();
+    }
+    Map<Long, Verification> bySequence = new HashMap<>();
+    for (int i = 0; i < batch.size(); i++) {
+      bySequence.put(batch.get(i).sequence(), results.get(i));
+      if (results.get(i).outcome() == Outcome.VERIFIED) {
+        verified.put(batch.get(i).sequence(), results.get(i));
+      }
+    }
+    if (results.stream().anyMatch(result -> result.outcome() != Outcome.VERIFIED)) {
+      refuseIfHistoryMayHide(census);
+    }
+    return bySequence;
   }
 
   /** Two nodes that have just fallen silent may have confirmed bytes of which no other knows. */
@@ -236,8 +261,7 @@ final class EvidenceTaker {
 
   /** The first few of them at least. */
   private List<Explained> explain(List<Verified> asked) {
-    List<Long> sequences =
-        asked.stream().map(each -> each.choice().detection().sequence()).toList();
+    List<Long> sequences = asked.stream().map(each -> each.choice().sequence()).toList();
     Plan plan = parts.plans().of(ledger.run(run.name()));
     Job job = plan.split().jobs().get(0);
     return Explainers.ask(parts.peers(), plan, job, peer -> peer.explainAll(job, sequences));
@@ -277,7 +301,7 @@ final class EvidenceTaker {
     Detection latest = Objects.requireNonNull(insight.detection());
     return Codec.encode(
         new Evidence(
-            verified.choice().detection().sequence(),
+            verified.choice().sequence(),
             parts.scheduler().wallMicros(),
             wordFor(verified.result().outcome()),
             verified.result().reason(),

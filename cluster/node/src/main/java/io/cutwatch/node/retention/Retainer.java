@@ -133,7 +133,7 @@ public final class Retainer implements Agent, AutoCloseable {
     Retention retention = parts.ledger().view().retention(name);
     return run == null || retention == null
         ? Peer.Upkeep.NONE
-        : new Peer.Upkeep(run.holds(retention), run.isWorking());
+        : new Peer.Upkeep(run.holds(retention), run.isWorking(retention));
   }
 
   @Override

@@ -14,15 +14,19 @@ import io.cutwatch.node.peers.Peer;
 import io.cutwatch.node.waiting.Threads;
 import io.cutwatch.os.Headroom;
 import io.cutwatch.store.StoreStatus;
+import io.cutwatch.verify.Verification;
 import io.cutwatch.wire.Address;
 import io.cutwatch.wire.HostId;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.locks.Lock;
 import java.util.stream.Stream;
@@ -52,8 +56,8 @@ final class RunRetainer {
 
   private static final int MOST_NODES_AWAITED = 6;
 
-  /** Work that has read nothing for so long may be stuck. */
-  private static final long STALL_NANOS = Duration.ofSeconds(10).toNanos();
+  /** Work that has got no further for so long may be stuck. */
+  private static final long STALL_NANOS = Peer.Survey.PATIENCE.plusSeconds(10).toNanos();
 
   /** After failures for so long, a trim goes ahead if it may be what frees a full disk. */
   private static final long EVIDENCE_PATIENCE_MICROS = 120_000_000;
@@ -79,11 +83,14 @@ final class RunRetainer {
   private volatile long notBeforeMicros = Long.MIN_VALUE;
   private volatile boolean making;
 
-  /** When its own work last read history. */
-  private volatile long readNanos;
+  /** When its own work began, or last read history or committed evidence. */
+  private volatile long advancedNanos;
 
-  /** Another node may then do better, however busy this one is. */
-  private volatile boolean lastTryFailed;
+  /** The last try did. Another node may then do better, however busy this one is. */
+  private volatile boolean baseFailed;
+
+  /** By sequence number, so that a try which cannot explain them need not verify them again. */
+  private final Map<Long, Verification> verified = new ConcurrentHashMap<>();
 
   private volatile boolean hostWasAway;
   private volatile boolean takingEvidence;
@@ -108,9 +115,8 @@ final class RunRetainer {
     this.ages = ages;
     this.turn = turn;
     this.parts = parts;
-    this.background = task -> background.execute(() -> noteOutcome(task));
+    this.background = background;
     reluctance = parts.scheduler().random().nextDouble(0.5, 0.75);
-    readNanos = parts.scheduler().nanoTime() - STALL_NANOS;
     holes = new LastingHoles(parts, background);
     claims = new Claims(parts.ledger());
   }
@@ -154,6 +160,8 @@ final class RunRetainer {
     if (retention.oldest().number() > trimmedTo || retention.evidenceBytes() != evidenceBytes) {
       progressMicros = nowMicros;
       evidenceBytes = retention.evidenceBytes();
+      advancedNanos = parts.scheduler().nanoTime();
+      verified.keySet().removeIf(sequence -> sequence <= retention.oldest().detections());
     }
     long usualMicros = Math.max(EVIDENCE_WAIT_MICROS, retention.retainMillis() * 1_000 / 2);
     evidenceIsSlow = takingEvidence && nowMicros - takingSinceMicros > usualMicros;
@@ -190,12 +198,18 @@ final class RunRetainer {
     if (nowMicros - longer < progressMicros) {
       return;
     }
+    long retainMicros = 1_000 * retention.retainMillis();
+    boolean mayWait = expiredBy(run, dated, nowMicros - retainMicros).number() <= oldest.number();
+    if (mayWait && explainsAfterABacklog(run)) {
+      return;
+    }
     if (before > 0 && isAnotherWorking(run)) {
       progressMicros = nowMicros;
       return;
     }
     takingEvidence = true;
     takingSinceMicros = nowMicros;
+    advancedNanos = parts.scheduler().nanoTime();
     background.execute(
         () -> {
           try {
@@ -217,27 +231,17 @@ final class RunRetainer {
     return parts.peers().ask(others, peer -> peer.upkeep(run.name()).working()).containsValue(true);
   }
 
-  private void noteOutcome(Runnable task) {
-    boolean failed = true;
-    try {
-      task.run();
-      failed = false;
-    } finally {
-      lastTryFailed = failed;
-    }
-  }
-
-  boolean isWorking() {
-    return (making || takingEvidence)
-        && !lastTryFailed
-        && parts.scheduler().nanoTime() - readNanos < STALL_NANOS;
+  boolean isWorking(Retention retention) {
+    boolean explains = takingEvidence && standingFailure(retention) == null;
+    return (explains || (making && !baseFailed))
+        && parts.scheduler().nanoTime() - advancedNanos < STALL_NANOS;
   }
 
   private HistorySource historiesOf(Run run) {
     HistorySource stored = parts.historiesOf(run.name());
     return (history, offset, into, length) -> {
       stored.read(history, offset, into, length);
-      readNanos = parts.scheduler().nanoTime();
+      advancedNanos = parts.scheduler().nanoTime();
     };
   }
 
@@ -259,7 +263,7 @@ final class RunRetainer {
   /** Returns whether to trim. */
   private boolean takeEvidence(Run run, Retention retention, StoredBase expired, long nowMicros) {
     try {
-      return new EvidenceTaker(parts, historiesOf(run), run, retention)
+      return new EvidenceTaker(parts, historiesOf(run), verified, run, retention)
           .takeBefore(expired, passedOver, turn);
     } catch (RuntimeException e) {
       claims.reopen();
@@ -302,29 +306,46 @@ final class RunRetainer {
 
   /**
    * Each try reads the history, so only the first node and those that check the lead job try. One
-   * with no checker goes by those that keep up. A backlog goes first while the disk has room for as
-   * much history again.
+   * with no checker goes by those that keep up.
    */
   private boolean isFreeToMake(Job lead, boolean first, boolean mayWait) {
-    NodeHealth health = parts.peers().local().health();
-    NodeHealth.Checking checking = health.checking(lead);
-    if (checking == null) {
+    if (!first && parts.peers().local().health().checking(lead) == null) {
       // If it makes no more tries, what held back its last would be shown for ever.
-      held = first ? held : Held.NOTHING;
-      return first;
+      held = Held.NOTHING;
+      return false;
     }
-    boolean hasRoom = health.diskFreeBytes() > Headroom.BYTES + health.store().diskBytes();
-    return !(mayWait && checking.behind() && hasRoom);
+    return !(mayWait && backlogGoesFirst(parts.peers().local().health(), lead));
+  }
+
+  /** Verifying takes this node's time, and explaining a racer's. */
+  private boolean explainsAfterABacklog(Run run) {
+    Job lead = Split.leadOf(run);
+    if (backlogGoesFirst(parts.peers().local().health(), lead)) {
+      return true;
+    }
+    Collection<NodeHealth> racers =
+        parts.peers().ask(parts.plans().of(run).racers(lead), Peer::health).values();
+    return !racers.isEmpty() && racers.stream().allMatch(each -> backlogGoesFirst(each, lead));
+  }
+
+  /** It does while the node's disk has room for as much history again. */
+  private static boolean backlogGoesFirst(NodeHealth health, Job lead) {
+    NodeHealth.Checking checking = health.checking(lead);
+    return checking != null
+        && checking.behind()
+        && health.diskFreeBytes() > Headroom.BYTES + health.store().diskBytes();
   }
 
   private void beginBase(Run run, Retention retention, long lastClaimant, long nowMicros) {
     making = true;
+    advancedNanos = parts.scheduler().nanoTime();
     notBeforeMicros = nowMicros + retention.retainMillis() * 1_000 / TRIES_PER_RETENTION;
     background.execute(() -> make(run, retention, lastClaimant, nowMicros));
   }
 
   private void make(Run run, Retention retention, long lastClaimant, long nowMicros) {
     boolean committed = false;
+    boolean answered = false;
     long wallMicros = parts.scheduler().wallMicros();
     try {
       // One that was away at the last try may still be shipping what it had.
@@ -341,6 +362,7 @@ final class RunRetainer {
       hostWasAway = away;
       List<Needs.Hold> holds = compaction.make(turn);
       committed = compaction.hasCommitted();
+      answered = holds != null;
       if (holds == null) {
         notBeforeMicros = Math.min(notBeforeMicros, nowMicros + ASK_AGAIN_MICROS);
       } else {
@@ -358,6 +380,7 @@ final class RunRetainer {
       if (!committed) {
         claims.reopen();
       }
+      baseFailed = !answered;
       making = false;
     }
   }
@@ -382,9 +405,14 @@ final class RunRetainer {
   }
 
   /** A failure is over once more evidence has come. */
-  private Needs.@Nullable Hold holdOfEvidence(Retention retention) {
+  private @Nullable Failure standingFailure(Retention retention) {
     Failure failure = failureAfter(retention.oldest());
-    if (failure != null && failure.evidenceBytes() == retention.evidenceBytes()) {
+    return failure != null && failure.evidenceBytes() == retention.evidenceBytes() ? failure : null;
+  }
+
+  private Needs.@Nullable Hold holdOfEvidence(Retention retention) {
+    Failure failure = standingFailure(retention);
+    if (failure != null) {
       return failure.hold();
     }
     return evidenceIsSlow

@@ -40,6 +40,7 @@ import io.cutwatch.node.waiting.UnavailableException;
 import io.cutwatch.probe.StampKind;
 import io.cutwatch.probe.scripted.ScriptedProbe;
 import io.cutwatch.store.StoreConfig;
+import io.cutwatch.verify.Verification;
 import io.cutwatch.wire.Address;
 import io.cutwatch.wire.DetectionCodec;
 import io.cutwatch.wire.HistoryLength;
@@ -50,6 +51,7 @@ import java.net.ServerSocket;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -79,6 +81,7 @@ class EvidenceTakerTest {
   /** By a method's name, what it gives in place of the truth. */
   private final Map<String, Object> answers = new ConcurrentHashMap<>();
 
+  private final Map<Long, Verification> verified = new HashMap<>();
   private volatile Thread taker;
   private int answersPerCall = Integer.MAX_VALUE;
   private volatile List<Address> members = List.of();
@@ -125,6 +128,19 @@ class EvidenceTakerTest {
     take();
 
     assertThat(calls).filteredOn("read"::equals).hasSizeBetween(1, 2);
+    assertThatEachHasItsOwnEvidence();
+  }
+
+  @Test
+  void aTryThatNoCheckerAnswersCostsTheNextNoPass() {
+    answersPerCall = -1;
+    assertThatThrownBy(this::take).isInstanceOf(RuntimeException.class);
+    assertThat(calls).contains("read");
+    calls.clear();
+    answersPerCall = Integer.MAX_VALUE;
+    take();
+
+    assertThat(calls).doesNotContain("read");
     assertThatEachHasItsOwnEvidence();
   }
 
@@ -261,7 +277,7 @@ class EvidenceTakerTest {
 
   private void take(Run run) {
     taker = Thread.currentThread();
-    var evidence = new EvidenceTaker(parts, parts.historiesOf("r"), run, run.retention());
+    var evidence = new EvidenceTaker(parts, parts.historiesOf("r"), verified, run, run.retention());
     var base = new Retention.StoredBase(1, 1, 2, run.watch("w").id(), DETECTIONS);
     assertThat(evidence.takeBefore(base, 0, new ReentrantLock())).isTrue();
     taker = null;

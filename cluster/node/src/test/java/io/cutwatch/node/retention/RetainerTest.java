@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cutwatch.ledger.Command;
 import io.cutwatch.ledger.Ledger;
 import io.cutwatch.ledger.LocalLedger;
+import io.cutwatch.model.CutEntry;
+import io.cutwatch.model.Detection;
+import io.cutwatch.model.HistoryIds;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.node.checking.Plans;
 import io.cutwatch.node.checking.Scheduler;
@@ -19,6 +22,7 @@ import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -155,18 +159,7 @@ class RetainerTest {
   void aBaseWaitsForABacklogForOneRetentionAtMostAndOnlyWhileTheDiskHasRoom(
       boolean behind, long freeGigabytes, int secondsBetweenBases) {
     commit(new Command.AddWatches("r", List.of(new WatchSpec("w", "up@a", null))));
-    var checking =
-        new NodeHealth.Checking(Job.whole("r"), behind, false, null, 0, NodeHealth.Pace.UNKNOWN);
-    health =
-        new NodeHealth(
-            new NodeHealth.Quorum(true, true, true, 1, ""),
-            freeGigabytes << 30,
-            0,
-            new NodeHealth.Store(20L << 30, 0, false, null),
-            List.of(checking),
-            List.of(),
-            NodeHealth.Cores.UNKNOWN);
-
+    health = checking(behind, freeGigabytes);
     int seconds = 0;
     for (retainer.step(nanos); tries == 0 && seconds < 1_000; retainer.step(nanos)) {
       nanos += 1_000_000_000;
@@ -174,6 +167,42 @@ class RetainerTest {
     }
 
     assertThat(seconds).isEqualTo(secondsBetweenBases);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 1000, 60", "true, 1000, 120", "true, 10, 60"})
+  void evidenceWaitsForABacklogAsABaseDoes(boolean behind, long freeGigabytes, int expected) {
+    commit(new Command.AddWatches("r", List.of(new WatchSpec("w", "up@a", null))));
+    var entry =
+        new CutEntry(
+            "a", HistoryIds.format(1), 1, 1, 2, Map.of(), false, true, false, 0L, 0L, null, 0);
+    var found =
+        new Detection(
+            "w", "0".repeat(32), Map.of(), List.of(entry), null, null, null, null, List.of());
+    commit(
+        new Command.RecordDetections("r", 1, List.of(Command.RecordDetections.Encoded.of(found))));
+    commitBase(1, 1, MADE_MICROS);
+    health = checking(behind, freeGigabytes);
+    // The only other task is the next base, which begins once and never ends here.
+    int seconds = 0;
+    for (retainer.step(nanos); tries < 2 && seconds < 1_000; retainer.step(nanos)) {
+      nanos += 1_000_000_000;
+      seconds++;
+    }
+    assertThat(seconds).isEqualTo(expected);
+  }
+
+  private static NodeHealth checking(boolean behind, long freeGigabytes) {
+    var checking =
+        new NodeHealth.Checking(Job.whole("r"), behind, false, null, 0, NodeHealth.Pace.UNKNOWN);
+    return new NodeHealth(
+        new NodeHealth.Quorum(true, true, true, 1, ""),
+        freeGigabytes << 30,
+        0,
+        new NodeHealth.Store(20L << 30, 0, false, null),
+        List.of(checking),
+        List.of(),
+        NodeHealth.Cores.UNKNOWN);
   }
 
   @Test

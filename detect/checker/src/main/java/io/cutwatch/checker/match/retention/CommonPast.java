@@ -235,7 +235,8 @@ public final class CommonPast {
       }
     }
     long common = requireNonNull((wider == null ? reached : wider.reached).get(party));
-    bounds.keepFor(slowest, party, beforeNextChange(party, Math.max(common, lastTooEarly(party))));
+    bounds.keepFor(
+        slowest, party, beforeNextChange(party, Math.max(common, lastTooEarly(party, common))));
   }
 
   private long seen(Timeline party) {
@@ -280,9 +281,12 @@ public final class CommonPast {
         && (breaks.isUnborn(seen) || breaks.nextRestart(seen) != Breaks.NEVER);
   }
 
-  /** A time by which every end is one that the watch's limits rule out. */
-  private long lastTooEarly(Timeline party) {
-    long low = Math.min(watch.origin().floor(party), party.known());
+  /**
+   * A time by which every end is one that the watch's limits rule out. It looks no earlier than
+   * {@code least}, which would mean reading old history again.
+   */
+  private long lastTooEarly(Timeline party, long least) {
+    long low = Math.min(Math.max(least, watch.origin().floor(party)), party.known());
     long high = watch.limits().any() ? party.known() : low;
     while (low < high) {
       long middle = (low + high + 1) >>> 1;
