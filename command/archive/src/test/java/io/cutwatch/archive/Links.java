@@ -42,7 +42,7 @@ final class Links {
     try (DirectoryStream<Path> entries = Files.newDirectoryStream(directory)) {
       for (Path entry : entries) {
         String name = entry.getFileName().toString();
-        if (name.startsWith(".") || name.equals("target")) {
+        if (name.startsWith(".") || name.equals("target") || name.equals("node_modules")) {
           continue;
         }
         if (Files.isDirectory(entry, LinkOption.NOFOLLOW_LINKS)) {
