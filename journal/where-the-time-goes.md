@@ -157,3 +157,8 @@ that had no part in the first run joined it.
 
 The stores' logs also had dozens of warnings while the shippers connected, and a few later: `Insufficient buffer remaining for AEAD cipher fragment (2)`. Two bytes are an
 alert in the clear, so a shipper may be giving up a slow handshake. That was not traced.
+
+## With one way of reading
+
+A host now sends one frame to one store, a checker that is behind reads as a live one does, and the next pass is encoded beside the shards. Does the fleet
+still fall behind on nodes of 4 cores, with TLS and a real round trip, and does it get through its first trim? It takes the same cluster.
