@@ -323,7 +323,7 @@ public final class Checker {
    * once. While the run is live, call it every few milliseconds even so: some work is put off.
    */
   public boolean step(long nowNanos) {
-    boolean reads = shards.stream().noneMatch(ShardTask::holdsReading);
+    boolean reads = !ShardTask.holdReading(shards, runner.parallelism());
     if (reads) {
       run.passes().read(runner);
     } else {

@@ -42,6 +42,12 @@ final class ShardTask implements Runnable {
   /** Reading does not wait for a share that spends more on each: about half a microsecond. */
   private static final long MAX_EFFORT_PER_RECORD = 100;
 
+  /** Nor does it leave threads idle for one that spends more than this. */
+  private static final long MAX_LONE_EFFORT_PER_RECORD = 10;
+
+  /** A small run's watch has only one part more. */
+  private static final int MOST_HOLDERS_NEEDED = 3;
+
   /** A share that finds a match for less than this is in a flood. */
   private static final long FLOOD_EFFORT_PER_MATCH = 20_000;
 
@@ -117,6 +123,7 @@ final class ShardTask implements Runnable {
   private long turnEffort;
   private boolean busy;
   private boolean holdsReading;
+  private boolean holdsReadingAlone;
   private @Nullable WatchChecker inTurn;
 
   ShardTask(RunIndex run, Pager pager, ScannedPasts pasts, Recall recall) {
@@ -188,11 +195,15 @@ final class ShardTask implements Runnable {
     if (!busy) {
       handoffs.patience().rest();
     }
-    holdsReading =
-        busy
-            && !run.watermark().hasLate()
-            && Stream.concat(level.stream().limit(left), behind.stream())
-                .anyMatch(turn -> isWorthWaitingFor(turn, stride));
+    List<Turn> awaited =
+        busy && !run.watermark().hasLate()
+            ? Stream.concat(level.stream().limit(left), behind.stream())
+                .filter(turn -> isWorthWaitingFor(turn, stride))
+                .toList()
+            : List.of();
+    holdsReading = !awaited.isEmpty();
+    holdsReadingAlone =
+        awaited.stream().anyMatch(turn -> spendsUnder(MAX_LONE_EFFORT_PER_RECORD, turn));
   }
 
   /** Otherwise such a share would fall behind, and then keep all threads waiting. */
@@ -267,8 +278,11 @@ final class ShardTask implements Runnable {
     return !turn.late
         && !turn.share.hasScout()
         && turn.matchesSinceLevel * FLOOD_EFFORT_PER_MATCH <= turn.effortSinceLevel
-        && turn.effortSinceLevel
-            < MAX_EFFORT_PER_RECORD * (run.recordsRead() - turn.levelAtRecords);
+        && spendsUnder(MAX_EFFORT_PER_RECORD, turn);
+  }
+
+  private boolean spendsUnder(long effortPerRecord, Turn turn) {
+    return turn.effortSinceLevel < effortPerRecord * (run.recordsRead() - turn.levelAtRecords);
   }
 
   /** Whether the turn of one of these ended by throwing. */
@@ -285,8 +299,13 @@ final class ShardTask implements Runnable {
     return busy;
   }
 
-  /** Whether the next step should read nothing new. */
-  boolean holdsReading() {
-    return holdsReading;
+  /**
+   * Whether the next step should read nothing new. Where the shards that ask for that would leave
+   * most threads idle, costly ones fall behind instead.
+   */
+  static boolean holdReading(List<ShardTask> shards, int parallelism) {
+    int enough = Math.min(MOST_HOLDERS_NEEDED, 1 + parallelism / 4);
+    return shards.stream().anyMatch(shard -> shard.holdsReadingAlone)
+        || shards.stream().filter(shard -> shard.holdsReading).count() >= enough;
   }
 }

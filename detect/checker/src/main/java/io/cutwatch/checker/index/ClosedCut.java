@@ -20,6 +20,10 @@ final class ClosedCut {
   /** With no more hosts than this, a missing page touches most of its tick. */
   private static final int FEW_HOSTS = 16;
 
+  /** With more than one history in so many unread, a tick's pages are probably still coming. */
+  private static final int LIVE_PER_MISSING = 4;
+
+  private static final long TICKS_PAGES_NANOS = 20_000_000;
   private static final long PERIOD_NANOS = 8_000_000;
   private static final long PAUSE_NANOS = 200_000_000;
   private static final long RECOUNT_NANOS = 2_000_000_000L;
@@ -39,6 +43,11 @@ final class ClosedCut {
   private long triedNanos;
   private long waitNanos;
 
+  /** Since when many histories have been missing, unless it {@link #wasCalm}. */
+  private long crowdedNanos;
+
+  private boolean wasCalm = true;
+
   ClosedCut(RunIndex run, IntPredicate awaited) {
     this.run = run;
     this.awaited = awaited;
@@ -49,8 +58,14 @@ final class ClosedCut {
   }
 
   /** Returns whether the cut may have moved. */
-  boolean advanceIfDue(long nowNanos) {
-    if (triedVersion == run.version() || (waitNanos > 0 && nowNanos - triedNanos < waitNanos)) {
+  boolean advanceIfDue(boolean isNeeded, long nowNanos) {
+    boolean isCalm = LIVE_PER_MISSING * run.frontier().behind().size() <= run.liveCount();
+    crowdedNanos = wasCalm ? nowNanos : crowdedNanos;
+    wasCalm = isCalm || nowNanos - crowdedNanos >= TICKS_PAGES_NANOS;
+    if (!isNeeded
+        || !wasCalm
+        || triedVersion == run.version()
+        || (waitNanos > 0 && nowNanos - triedNanos < waitNanos)) {
       return false;
     }
     manyHosts =

@@ -74,7 +74,7 @@ final class Rounds {
 
   /** Makes ready, ahead of its round, what no unread history reaches. */
   void hasten(long nowNanos) {
-    version += !isAllReady() && closed.advanceIfDue(nowNanos) ? 1 : 0;
+    version += closed.advanceIfDue(!isAllReady(), nowNanos) ? 1 : 0;
   }
 
   private boolean isWanted(long point) {
