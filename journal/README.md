@@ -23,7 +23,7 @@ snapshots and the transfer of a snapshot. The last column names any later decisi
 | | [node-probe](node-probe.md) | a probe for Node.js, which has no `mmap` and no locks | |
 | | [python-calls](python-calls.md) | why Python's calls had become slow, and what halved them | |
 | adapters | [adapter-timing](adapter-timing.md), [grpc-stamps](grpc-stamps.md) | when an adapter stamps and accepts, and where a gRPC stamp travels | |
-| | [agent](agent.md) | the agent's stamps go in datagrams at first, and in the stream once a connection is busy | |
+| | [agent](agent.md) | the agent changes no byte, and sends a stamp only with news: through memory on one host, and in a datagram between hosts | |
 | | [ownership](ownership.md) | where the stamp of a Kafka or Curator handover is kept | |
 | | [kafka-hand-out](kafka-hand-out.md) | when a Kafka record is received, and why no guess can be right | |
 | | [handover-turns](handover-turns.md) | how a new owner knows that a stamp is missing | |

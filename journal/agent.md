@@ -14,36 +14,80 @@ peer with no agent must notice nothing, the program must never wait, and a satur
 | The reader's agent queues its events until the offsets' stamps have come | On paper. | A kill loses the queue, so a run with kills could never end `never-held`. |
 | Frames from the first byte | A prototype, [`Framing`](../measuring/experiments/agent-tcp/Framing.java). | It is the cheapest, but it harms. After two writes of 4 bytes, `available()` said 48 and a read of 8 gave 4. A plain peer got 24 bytes for 4. To ask the peer first, a connect would have to wait. |
 | Offsets joined at the reader: a UDP **notice** goes ahead of each write | Built. | It changes no byte, and a loss is only a doubt. But it halves an echo server's throughput. |
-| Notices within a budget, and always after a change of a flag | Built, and landed first. It is the default. | It costs 13% on one thread and 38% on three. A flag on every request brings back the whole cost, and beyond the budget races are gaps. |
-| **Notices at first, and frames once a connection is busy** | Built. | Chosen at first. It is now `frames: true`, and [off by default](#why-frames-are-off). |
+| Notices within a budget, and for eight hops after a change of a flag | Built, and landed first. | Every read took a lock and recorded a doubt, so it cost 14% on one thread and 53% on three. |
+| Notices at first, and frames once a connection is busy | Built: [`FrameReader` and `FrameWriter`](../measuring/experiments/agent-tcp), wired in as of `2463798b`. | Chosen at first, but [it harms programs](#why-frames-lost). |
+| A datagram only with news, and silence taken to mean none | On paper. | One lost datagram is a false alarm. The sender could record a doubt until it is acknowledged, but that covers no third process. |
+| **Notices only with news. Shared memory on one host, and doubts that are put off between hosts** | Built. | Chosen. |
+
+## The design
+
+**News is exact.** Two processes that answer each other raise each other's Lamport times for ever, so a changed stamp says
+nothing. The agent keeps a vector that counts only changes of flags, and doubts. A notice lists the counts that have risen
+since the connection's last one. A reader that finds none new does not even accept the stamp. If a notice was lost, or
+over 64 counts have risen, the reader passes the stamp on as a change of its own.
+
+**On one host, silence can be checked.** Each end has four words in a shared file. Before a write it sets one, which has
+its number of notices and the end of its bytes. The notices themselves go on the board. So a request with no news costs
+one cache line each way, and no doubt.
+
+**Between hosts it cannot,** so a read with no notice stays a doubt. But a doubt is needed only before the next change of
+a flag, or the next word to a peer, so one stands for many reads. A restart then begins with a doubt, in case a kill came
+first. Each read still asks the kernel for mail, since a relay must pass news on with its very next write. That is now a
+`poll` with no lock.
+
+**A budget that is exceeded sends nothing.** At 100,000 writes a second, 2,000 notices leave 98% of the reads in doubt.
+
+## Proof
+
+`TrueOrderTest` runs the real `notices` package over a model of TCP, in which each signal carries all that its sender
+truly knew. It has lost, late and doubled datagrams, short writes, full boards and slots, peers with no agent, kills,
+resets and reused ports. At each change of a flag, the record may have no order that is not true, and must have a later
+doubt for each that it lacks. Without faults it may lack none, however small the budget. It caught each of six planted
+faults.
+
+It assumes that no port is used again within a second, and that no datagram outlasts that, or a restart of its server.
+
+It found several ways in which notices passed for those of another connection with the same ends, all needing a reused
+port. For example, a server's notice to every agent that had greeted it stayed with one that later got the same port. A
+datagram therefore has the time of the client's greeting or connect. It also showed that a new connection must not take
+a live one's slot, since the notices that wait there are lost.
 
 ## Measurements
 
 [`echo`](../measuring/experiments/agent-tcp/echo) saturates a server that only reads and writes 100 bytes, on 64
-connections over loopback. It is the worst case: a request takes 10 µs, an empty `recvfrom` 0.4 to 0.5 µs, and a
-datagram's send and receive 5 to 6 µs. All designs run at once and take turns in slices of 100 ms, since the machine was
-shared and one design's slices differ by 50%. Each figure is the change in the mean of 40 to 60 slices of one run. Two
-plain servers in one run were up to 1% apart, and once 4%.
+connections over loopback, which is the worst case. All set-ups run at once, and take turns in slices of 100 ms. Each
+figure is the change in the mean of 34 slices against a plain server in the same run. There were three runs of each
+commit, in turn, on 32 idle cores of an AMD EPYC. The clients have the agent too.
 
-| design | one thread: 103,000 requests a second | three threads: 270,000 |
+| design | one thread: 72,000 to 100,000 requests a second | three threads: 173,000 to 187,000 |
 | --- | --- | --- |
-| a notice for every write | -52%, in another run | -82% |
-| notices within the budget | -13% | -38% |
-| frames from the first byte, in other runs | -7%, before its reads and writes had one buffer | -4% |
-| **notices, then frames** | **-5%** | **-7%** |
-| a hold on every request, and no ports | -7% | -18% |
-| the same, with notices alone | -54%, in another run | -82% |
-| the same, with notices and then frames | -18% | -32% |
+| notices for eight hops | -15%, -14%, -14% | -55%, -53%, -51% |
+| notices, then frames | -5%, -9%, -6% | -22%, -14%, -19% |
+| **notices with news,** on one host | -2%, +2%, -3% | +2%, -5%, +2% |
+| the same, for clients with no agent | +6%, +3%, +2% | +2%, -2%, +1% |
+| the same by datagrams, while a spent budget still sent 2,000 a second | -15%, -11%, -12% | -10%, -14%, -14% |
+| a hold on every request, with no ports | +3%, +7%, +2% | -4%, -7%, -6% |
+| that hold, on one host | -6%, -1%, -5% | -12%, -15%, -14% |
+| that hold, by datagrams | -41%, -43%, -39% | -76%, -77%, -77% |
 
-Notices do not scale with threads: three get no more through than one. The likely cause is that all share one UDP socket
-and its locks. That was not profiled.
+With a connection for each request, a plain server takes 13,000 to 16,000 a second on one thread, and 28,000 to 36,000 on
+three.
 
-[`zookeeper`](../measuring/experiments/agent-tcp/zookeeper) saturates three servers with writes, in slices of a second,
-under the example's rules, which set a gauge at each commit. With notices alone, on four cores, the mean fell by 4% from
-25,650 writes a second, while other work shared the machine. ZooKeeper writes many commits at once, so it would not have
-shown the need for frames.
+| design | one thread | three threads |
+| --- | --- | --- |
+| notices for eight hops, with or without frames | -53%, -52%, -53% | -75%, -75%, -74% |
+| **notices with news,** on one host | -33%, -28%, -33% | -51%, -54%, -52% |
+| the same by datagrams | -55%, -54%, -52% | -66%, -66%, -68% |
 
-## How frames begin without a wait
+An agent cannot speed a server up, so the gains show an error of up to 7%. The turn that follows short connections was 7
+to 17% slower than its twin, so the new design is compared with the twin. The older ones had only that slower baseline,
+which flatters them. The three changes were not measured apart.
+
+[`zookeeper`](../measuring/experiments/agent-tcp/zookeeper) saturates three servers with writes, under the example's
+rules, which set a gauge at each commit. With notices for eight hops, on four shared cores, the mean fell by 4% from
+25,650 writes a second.
+
+## How frames began without a wait
 
 Neither end can know that its last datagram came. So the writer offers an offset some way ahead, with a random token.
 The reader's agent accepts only an offer for its own two addresses and ports, and only if it has had the notice of the
@@ -56,9 +100,9 @@ the token, and nothing follows them. The reader then keeps those bytes until mor
 
 A framed read must behave as a plain one. It asks the kernel for more until the program's buffer is full or the socket is
 dry, which edge-triggered epoll also needs. `available()` reads ahead, but leaves one byte in the kernel, so that a
-selector still wakes. `FramesTest` holds both to the plain stream's answers, however the kernel divides it.
+selector still wakes.
 
-## Why frames are off
+## Why frames lost
 
 A tester, a model that had not written them, harmed a program in three ways within minutes. Each passed with notices alone or with no agent.
 
@@ -68,8 +112,7 @@ A tester, a model that had not written them, harmed a program in three ways with
 | Called `setOOBInline` on another socket while an offer stood | `available()` stayed 0 at the offered offset, and one read in 900 hung there. | Once frames are forbidden, no newer offer tells the reader that the last is withdrawn. A lost datagram should do the same. |
 | Sent urgent data twice | The framed stream broke. | Linux puts the first urgent byte into the stream. |
 
-"Never harms the program" weighs more than 5%, so the default is the design that changes no byte. It misses 5% on an echo
-server, and met it on ZooKeeper. None of the three is mended.
+Each could have been mended, but each new way to use a socket could bring another. A design that changes no byte has none.
 
 ## Wrong guesses
 
@@ -78,7 +121,7 @@ server, and met it on ZooKeeper. None of the three is mended.
   something else in its place. If the second notice is lost, the old stamp covers the new bytes. A test showed that false
   alarm. The writer now records a doubt if a flag changes before the rest has gone. Frames have the same hole and cure.
 - **That a closed socket has no descriptor.** It keeps its number, so a second `close` would have been taken for that of
-  the next socket with the number. The hooks now look at the socket's state.
+  the next socket with the number. A connection is now found by the descriptor's object too.
 - **That loading Netty's splice task shows that the program splices.** Every epoll channel loaded it. The hook is now on
   `spliceTo`.
 - **That a first measurement showed a budget's cost.** It said 25%, but the budget had filled during the other designs'
@@ -91,16 +134,23 @@ given up when one fails. A marker flag then gives the gap to its own watches, as
 `recordGap` would have given one to every watch of the process. A method that is overloaded must be named with its
 parameters, because one overload often calls another, and a `mark` on both would be a false `TWICE`.
 
-## A server that was not used in the design
+## Servers that were not used in the design
 
 Three members of Hazelcast 5.5 joined and left under writes, with three rules, on one host. Two writers of one partition
 were `never-held` in 237,087 holds. With `ports` left out, the same run had 633 false alarms.
 
+Three Ratis 3.2.2 servers, on gRPC with a shaded Netty and its native epoll, took 398 writes through a kill and a restart.
+No follower was told of a commit early, in 1,538 values. Two Tomcats 10.1 replicated 40 sessions, with rules in the
+server's own class loader and in a compiled JSP, and none was copied before it was made. Both ran on one host.
+
+Two rules that a newcomer would write were wrong. One named a method by a subclass that inherits it, and the error now
+names the class that has it. The other watched the writes of an `AtomicLong`, which acts only once. That now fails too.
+
 ## What stands in the way
 
-- **Short connections.** With a connection for each request, the throughput falls by 39%, since its greeting, writes and
-  closes all have notices. A stamp of a close could be left out when it has no news.
-- **Three threads lose 7%,** and a hot rule much more. Each accepted stamp and each change goes through the process's one
-  clock, and a rule also takes its flag's lock and makes its key as text.
-- **The opening of a connection carries no stamp.** The greeting could have one, but it leaves before the client has a
-  port, so the server cannot tell whose it is.
+- **Short connections** cost about 35 µs each. A profile on busy cores was flat: three calls of the kernel for the
+  addresses, a mailbox's lock and tables, and cold lines of the board. The slices hold only a few seconds of work, so some
+  may be warm-up. Ends that share memory could leave the mailbox out.
+- **A flag on every request, between hosts,** needs a datagram for every reply, and a process's threads share one UDP
+  socket. Only frames, or a join before the checker, avoid that.
+- **A read from another host** costs a call of the kernel, to look for mail.

@@ -215,6 +215,8 @@ their file names.
 - [Who may do what](access-without-roles.md)
 - [Adapters' tests that are expected to fail could pass by timing](adapter-tests-could-pass-by-timing.md)
 - [Adapters wait for their stamps while the server is away](adapters-wait-for-their-stamps.md)
+- [A flag whose rule had failed matched under NOT](agent-failed-rule-under-not.md)
+- [The agent missed the opening and the refusal of a connection](agent-opening-false-alarm.md)
 - [The count of a term had processes that the term leaves out](all-counts-off-roster.md)
 - [Thousands of `ALL` watches could not be added to a large roster in time](all-globs-time-out-start.md)
 - [Any user of the machine could control a cluster that had no credential](another-user-controls-cluster.md)

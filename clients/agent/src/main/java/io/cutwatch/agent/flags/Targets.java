@@ -118,7 +118,7 @@ final class Targets {
     FieldDescription field = fields.getOnly();
     checkThis(rule, field);
     if (field.isFinal() && field.getType().asErasure().getName().startsWith(ATOMICS)) {
-      throw new BadInputException(member + " is an atomic, so name a method that changes it");
+      throw new BadInputException(member + " is an atomic; name a method that changes it");
     }
     var constants = new ConstantPool(classes.files().locate(member.type()).resolve());
     if (constants.strings().contains(member.name())
