@@ -1,6 +1,5 @@
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Takes the heads out of a stream. A read gives what it would have given without them. Whenever
@@ -42,7 +41,7 @@ final class FrameReader {
   private boolean isFramed;
   private int payloadLeft;
   private boolean isStampDue;
-  private @Nullable IOException failure;
+  private IOException failure;
 
   /** How much the kernel may yet be asked for in this call. */
   private long allowance;
