@@ -1,5 +1,6 @@
 package io.cutwatch.shiviz;
 
+import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,12 +10,15 @@ import io.cutwatch.probe.StampKind;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class LogPropertiesTest {
@@ -92,6 +96,30 @@ class LogPropertiesTest {
       }
     }
     assertThat(List.of(detectedAfterAGap, neverHeld)).allMatch(count -> count > SEEDS / 40);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "'lower: -a|$.', 'lower: wrong'",
+    "'\\+a|$.', wrong",
+    "'\\+b|$.', wrong",
+    "'-k\\[(?<key>\\d)|$.', 'wrong(?<key>\\d)'",
+    "'\\+k\\[(?<key>\\d)|$.', 'wrong(?<key>\\d)'"
+  })
+  void aPatternWithTheWrongWordGivesNoFalseAlarmAndNoFalseNeverHeld(String right, String wrong) {
+    String flags = RandomLog.FLAGS.replace(right, wrong);
+    assertThat(flags).isNotEqualTo(RandomLog.FLAGS);
+    Set<String> verdicts = new HashSet<>();
+    for (int seed = 0; seed < SEEDS; seed++) {
+      RandomLog log = new RandomLog(new Random(seed * 7919L));
+      String text = log.events.stream().map(event -> event.logged(1)).collect(joining());
+      String verdict = Checked.of(text, LogFormat.DEFAULT, flags, log.condition()).verdict();
+      assertThat(verdict)
+          .as("seed %d", seed)
+          .isNotEqualTo(log.matches().isEmpty() ? "detected" : "never-held");
+      verdicts.add(verdict);
+    }
+    assertThat(verdicts).hasSize(3);
   }
 
   @Test
