@@ -41,6 +41,22 @@ machine, and it missed a host that had never reported. Lengthening the breach wh
   unless a match can wait for its readings. That is a change in every timed matcher.
 - A history that no process wrote must be left out of rosters, lists, exports, `verify` and trimming.
 
+**A second look, for the roll calls alone.** We asked whether `PROCESS` and `THROUGH` could land first, and delete the roll calls. By reading, they cannot:
+
+| what stands in the way | why |
+| --- | --- |
+| `THROUGH` needs `READING` | A host with no history has no checked clock. A roll call dates its answer by the call. In a stream, only readings could. |
+| The roll also ends breaches | The first answer after a host has gone ends that host's breach, and changes the facts' version. |
+| `RunRoll` stays | So replaying a log of version 8 needs its numbering of calls, which depends on every answer. |
+
+That would delete about 190 lines, in `RollCaller`, `RollAnswers` and the wire, and add a history that stores, lists, bases and exports must each leave out. And a roll call
+costs nothing until a match waits for one, while every idle host would send `THROUGH` to every run for ever.
+
+So a watch that needs "no other process has done this" should ask `Attendance.isCompleteBy`, as outages do, and only once it has a match. The price is a round of
+commits before that detection, and calls are half a second apart. The stream is worth building only whole, and after the importer of step 1.
+
+**What the reports cost,** counted from the code and not measured: three commits as a host joins a run, one at the finish, and one a minute between. That is five a second for 300 hosts.
+
 ## The design
 
 ### The host's history

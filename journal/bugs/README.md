@@ -301,6 +301,7 @@ their file names.
 - [A new share, or a checker that is behind, waits for another node once for each history](far-history-is-read-one-trip-at-a-time.md)
 - [The finish of a large run with absent processes ran the nodes out of heap](finish-of-large-run-kills-nodes.md)
 - [A host's first pages waited half a second for each silent store](first-pages-wait-for-each-timekeeper.md)
+- [A host's first pages waited a second for a silent store](first-pages-wait-for-a-silent-store.md)
 - [Changes after close() vanished](flag-changes-after-close-vanish.md)
 - [One bad bit deleted the rest of a store's log](flipped-bit-deletes-the-rest-of-a-log.md)
 - [A subscriber skipped a restored cluster's new detections](follow-skips-detections-after-restore.md)

@@ -87,12 +87,21 @@ final class Requests {
     List<StoreLink> usable =
         links.stream().filter(link -> link.isWritable() && link.view() != null).toList();
     if (!usable.isEmpty()) {
-      turn += asked == null ? 0 : 1;
+      turn = asked == null ? turn : usable.indexOf(asked) + 1;
       asked = usable.get(Math.floorMod(turn, usable.size()));
       asked.send(new Message.Request(id, queue.element().request()));
       // If the ledger is merely busy with a thousand hosts, repeating often would keep it so.
-      sendAtMillis = clock.millis() + (patienceMillis << Math.min(MAX_DOUBLINGS, tries++ / 2));
+      long millis = patienceMillis << Math.min(MAX_DOUBLINGS, tries / 2);
+      sendAtMillis = clock.millis() + (tries++ == 0 ? firstPatienceMillis() : millis);
     }
+  }
+
+  /** What pages wait for turns from a silent store as soon as they would. */
+  private long firstPatienceMillis() {
+    HostRequest request = queue.element().request();
+    return request instanceof HostRequest.Register || request instanceof HostRequest.ReportClock
+        ? Lane.QUESTIONS.patienceMillis
+        : patienceMillis;
   }
 
   void replied(Message.Reply reply, StoreLink from) {
