@@ -35,6 +35,7 @@ class Rig:
         self.soak: subprocess.Popen[bytes] | None = None
         self.series = work / "series.csv"
         self.zones = 0
+        self.neighbours: list[subprocess.Popen[bytes]] = []
 
     def address(self, number: int) -> str:
         return f"127.0.0.1:{self.port + 3 * number}"
@@ -95,6 +96,8 @@ class Rig:
             self.soak.terminate()
             self.soak.wait()
         self.kill(self.nodes)
+        for neighbour in self.neighbours:
+            neighbour.kill()
 
 
 def shippers_under(parent: int) -> list[int]:
@@ -165,19 +168,32 @@ def slow_leaders_disk(rig: Rig, _: int) -> float:
     return time.time()
 
 
-def join_an_overload(rig: Rig, seconds: int) -> float:
-    def give_each_one_core() -> None:
-        for node, core in zip(rig.nodes.values(), sorted(os.sched_getaffinity(0))):
-            # It fails if a thread ends meanwhile.
-            command = ["taskset", "-apc", str(core), str(node.pid)]
-            while node.poll() is None and subprocess.run(command, capture_output=True).returncode:
-                pass
+def deal_cores(rig: Rig, each: int) -> dict[str, list[int]]:
+    """Confines every node to so many cores of its own."""
+    cores = sorted(os.sched_getaffinity(0))
+    dealt = {node: cores[each * place : each * (place + 1)] for place, node in enumerate(rig.nodes)}
+    for node, own in dealt.items():
+        # It fails if a thread ends meanwhile.
+        command = ["taskset", "-apc", ",".join(map(str, own)), str(rig.nodes[node].pid)]
+        while own and rig.nodes[node].poll() is None and subprocess.run(command, capture_output=True).returncode:
+            pass
+    return dealt
 
-    give_each_one_core()
+
+def join_an_overload(rig: Rig, seconds: int) -> float:
+    deal_cores(rig, 1)
     time.sleep(seconds)
     for number in range(3, 6):
         rig.start(rig.address(number), "--join", f"--peers={rig.address(0)}")
-    give_each_one_core()
+    deal_cores(rig, 1)
+    return time.time()
+
+
+def starve_racers(rig: Rig, _: int) -> float:
+    dealt = deal_cores(rig, 2)
+    spin = ["nice", "-n", "-10", "sh", "-c", "while :; do :; done"]
+    for core in [core for racer in racers(rig.status()) for core in dealt[racer]]:
+        rig.neighbours.append(subprocess.Popen(["taskset", "-c", str(core), *spin]))
     return time.time()
 
 
@@ -196,6 +212,7 @@ FAULTS = {
     "two-down": Fault("two holders of a history die, of six nodes", 6, kill_two_holders),
     "zone-down": Fault("the leader's zone dies, of nine nodes in three", 9, kill_leaders_zone),
     "racers-lost": Fault("both racers die after SECONDS more", 6, kill_racers, 20),
+    "racers-slow": Fault("four nodes get two cores each, and others take most of the racers'", 4, starve_racers),
     "leader-slow": Fault("the leader's syncs take 40 ms more. It needs gcc", 3, slow_leaders_disk),
     "nodes-join": Fault(
         "three nodes have had one core each and 2,000 watches for SECONDS, and three join",

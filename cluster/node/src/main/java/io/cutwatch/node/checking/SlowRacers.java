@@ -41,21 +41,32 @@ final class SlowRacers {
             .sorted(Comparator.comparingDouble(node -> round.coresOf(node).available()))
             .toList();
     for (Address slow : behind) {
-      double leastCores = CORES_TO_OVERTAKE * round.coresOf(slow).available();
       List<Address> partners = racers.stream().filter(node -> !node.equals(slow)).toList();
       idle.get().stream()
           .filter(node -> plan.nodes().mayJoin(node, partners) && !behind.contains(node))
-          .filter(node -> leastCores > 0 && round.coresFor(job, node) > leastCores)
+          .filter(node -> wouldOvertake(node, round.coresOf(slow), job, round))
           .findFirst()
           .ifPresent(node -> racers.set(racers.indexOf(slow), node));
     }
     if (racers.equals(plan.racers(job))) {
+      // A starved node often answers late.
+      if (suspects(job) && racers.stream().anyMatch(node -> round.of(node) == null)) {
+        slowInThisRound.put(job, slowSinceNanos.get(job));
+      }
       return Optional.empty();
     }
     long sinceNanos = slowSinceNanos.getOrDefault(job, nowNanos);
     slowInThisRound.put(job, sinceNanos);
     racers.sort(Comparator.comparing(behind::contains));
     return nowNanos - sinceNanos >= PROBATION_NANOS ? Optional.of(racers) : Optional.empty();
+  }
+
+  /** Both also store, so all their cores compare. On one full machine, none would be idle. */
+  private static boolean wouldOvertake(
+      Address node, NodeHealth.Cores slow, Job job, HealthRound round) {
+    return slow.available() > 0
+        && round.coresOf(node).available() > CORES_TO_OVERTAKE * slow.available()
+        && round.coresFor(job, node) > slow.own();
   }
 
   private static boolean lacksTime(NodeHealth.Checking checking) {
