@@ -131,9 +131,7 @@ public final class Retainer implements Agent, AutoCloseable {
   public Peer.Upkeep upkeep(String name) {
     RunRetainer run = runs.get(name);
     Retention retention = parts.ledger().view().retention(name);
-    return run == null || retention == null
-        ? Peer.Upkeep.NONE
-        : new Peer.Upkeep(run.holds(retention), run.isWorking(retention));
+    return run == null || retention == null ? Peer.Upkeep.NONE : run.upkeep(retention);
   }
 
   @Override
