@@ -9,6 +9,7 @@ import io.cutwatch.wire.HostId;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -376,6 +377,13 @@ public final class LedgerState implements LedgerView {
   public synchronized long factsVersion(String run) {
     RunRecord record = shown().runs.get(run);
     return record == null ? 0 : record.factsVersion();
+  }
+
+  @Override
+  public synchronized Map<String, Long> factsVersions() {
+    Map<String, Long> versions = new HashMap<>();
+    shown().runs.forEach((name, record) -> versions.put(name, record.factsVersion()));
+    return versions;
   }
 
   @Override

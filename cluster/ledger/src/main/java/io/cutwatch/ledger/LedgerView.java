@@ -43,6 +43,9 @@ public interface LedgerView {
   /** The version of the run's facts, which costs less than the run; 0 if there is no such run. */
   long factsVersion(String run);
 
+  /** By run. */
+  Map<String, Long> factsVersions();
+
   /** As {@link Run#retention}, without a look at every watch. Null too if there is no such run. */
   @Nullable Retention retention(String run);
 

@@ -33,6 +33,6 @@ final class BaseCache {
     return Stream.of(latest.oldest(), latest.newest())
         .filter(base -> base.number() == stored.number())
         .findAny()
-        .orElseGet(() -> HistoryUnreadable.base(ledger, run, stored));
+        .orElseGet(() -> HistoryUnreadable.base(ledger, run, stored).prepared());
   }
 }

@@ -46,8 +46,11 @@ final class NeedsRequests {
     return asked != null && !asked.answer.isDone();
   }
 
-  /** Call just after a step of the checker. Returns whether there is more to do at once. */
-  boolean work(Supplier<Share> share, Checker checker, Outbox outbox) {
+  /**
+   * Call just after a step of the checker. It does a slice, and more while it {@code hasTime}.
+   * Returns whether there is more to do at once.
+   */
+  boolean work(Supplier<Share> share, Checker checker, Outbox outbox, BooleanSupplier hasTime) {
     if (current == null) {
       if (isAsked()) {
         begin(checker, outbox);
@@ -55,7 +58,9 @@ final class NeedsRequests {
     } else if (current.answer.isDone() || checker.bases().isLaterThan(surveyed)) {
       reset();
     } else if (survey != null) {
-      uncommitted = survey.step();
+      do {
+        uncommitted = survey.step();
+      } while (uncommitted == null && survey.hasJustAdvanced() && hasTime.getAsBoolean());
       if (uncommitted != null) {
         committed = outbox.mark();
         survey = null;

@@ -28,6 +28,7 @@ import java.nio.file.FileSystemException;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +46,9 @@ final class SnapshotResumption implements Resumption {
 
   /** A minute's worth. Bytes that a snapshot rests on may be gone for good. */
   private static final int SUSPECT_UNREADABLE_TRIES = 300;
+
+  /** A checker that is behind takes few steps, so a survey may take this part of each. */
+  private static final int SURVEY_DIVISOR = 8;
 
   /** A keeper that has just stepped in may still be waiting for history. */
   private static final Set<Peer.Index> HAVE_SAVED =
@@ -254,7 +258,14 @@ final class SnapshotResumption implements Resumption {
   @Override
   public boolean step(Run run, boolean busy, long nowNanos) throws IOException {
     Open current = requireNonNull(open);
-    boolean more = needsRequests.work(() -> job.shareIn(run), current.checker(), current.outbox());
+    LongSupplier clock = config.scheduler()::nanoTime;
+    long surveyEndNanos = clock.getAsLong() + (clock.getAsLong() - nowNanos) / SURVEY_DIVISOR;
+    boolean more =
+        needsRequests.work(
+            () -> job.shareIn(run),
+            current.checker(),
+            current.outbox(),
+            () -> clock.getAsLong() - surveyEndNanos < 0);
     unreadableTries = busy ? unreadableTries : 0;
     long stepNanos = config.scheduler().nanoTime() - nowNanos;
     SnapshotSchedule schedule = current.schedule();

@@ -41,6 +41,7 @@ public final class LengthRecorder extends LedgerAgent {
   }
 
   private Map<String, Seen> seen = Map.of();
+  private Map<String, Long> factsVersions = Map.of();
   private @Nullable Long recordedEpoch;
   private long periodStartNanos;
 
@@ -58,6 +59,11 @@ public final class LengthRecorder extends LedgerAgent {
   List<Command> look(StoreAccount.Standing standing, long nowNanos) {
     boolean newEpoch = standing.mayRecord() && !Objects.equals(recordedEpoch, standing.epoch());
     boolean due = seen.isEmpty() || nowNanos - periodStartNanos >= PERIOD_NANOS;
+    Map<String, Long> versions = view.factsVersions();
+    if (!due && !newEpoch && versions.equals(factsVersions)) {
+      return List.of();
+    }
+    factsVersions = versions;
     periodStartNanos = due ? nowNanos : periodStartNanos;
     Map<String, Seen> next = new HashMap<>();
     Map<String, List<HistoryLength>> news = new LinkedHashMap<>();

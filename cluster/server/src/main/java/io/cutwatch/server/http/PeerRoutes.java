@@ -11,6 +11,7 @@ import io.cutwatch.node.snapshots.Offer;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.ContentType;
 import io.javalin.http.Context;
+import java.io.IOException;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -61,12 +62,13 @@ public final class PeerRoutes implements Routes {
     answer(request, local.explainAll(job(request), detections));
   }
 
-  private void chunk(Context request) {
+  private void chunk(Context request) throws IOException {
     byte[] chunk =
         local
             .snapshots()
             .chunk(job(request), Routes.number(request, "lease"), Routes.number(request, "offset"));
-    request.contentType(ContentType.OCTET_STREAM).result(chunk);
+    // As a result, it would go to the socket in pieces of 8 KiB.
+    AccessGuard.bodyOf(request.contentType(ContentType.OCTET_STREAM)).write(chunk);
   }
 
   private void offerAfter(Context request) {

@@ -372,7 +372,17 @@ public final class Base {
     return hasWholeCounts() && !entriesOf(condition).isEmpty();
   }
 
-  private synchronized List<Contents.WatchEntry> entriesOf(Condition condition) {
+  /** Does now what would hold up the checker that first goes by this base. */
+  public Base prepared() {
+    byCondition();
+    return this;
+  }
+
+  private List<Contents.WatchEntry> entriesOf(Condition condition) {
+    return byCondition().getOrDefault(condition, List.of());
+  }
+
+  private synchronized Map<Condition, List<Contents.WatchEntry>> byCondition() {
     if (byCondition == null) {
       byCondition =
           contents.watches().values().stream()
@@ -380,7 +390,7 @@ public final class Base {
                   Collectors.groupingBy(
                       watch -> ConditionParser.parse(watch.coverage().condition())));
     }
-    return byCondition.getOrDefault(condition, List.of());
+    return byCondition;
   }
 
   private Contents.@Nullable WatchEntry entryOf(String watch, String condition) {

@@ -1,0 +1,46 @@
+package io.cutwatch.node.checking;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutwatch.checker.Checker;
+import io.cutwatch.checker.MemoryPageFile;
+import io.cutwatch.checker.base.Base;
+import io.cutwatch.ledger.LocalLedger;
+import io.cutwatch.model.Share;
+import io.cutwatch.model.WatchSpec;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+
+class NeedsRequestsTest {
+  private static final int WATCHES = 200;
+
+  @Test
+  void aCheckerThatTakesLongStepsNeedsFewOfThemForASurvey() {
+    assertThat(stepsOfASurvey(1)).isGreaterThan(WATCHES);
+    assertThat(stepsOfASurvey(50)).isLessThan(WATCHES / 10);
+  }
+
+  private static int stepsOfASurvey(int slicesPerStep) {
+    try (var ledger = LocalLedger.inMemory()) {
+      var outbox = new Outbox(ledger, "r", () -> true, found -> null, () -> {});
+      var resources =
+          new Checker.Resources((id, at, into, length) -> {}, new MemoryPageFile(), 32 << 20);
+      Checker checker = Checker.at(Base.START, resources, outbox);
+      for (int watch = 0; watch < WATCHES; watch++) {
+        outbox.open("w" + watch, watch);
+        checker.addWatch(new WatchSpec("w" + watch, "up" + watch + "@a", null));
+      }
+      var requests = new NeedsRequests();
+      var answer = requests.ask(0, Long.MAX_VALUE, Long.MAX_VALUE);
+      int steps = 0;
+      for (; !answer.isDone() && steps < 100 * WATCHES; steps++) {
+        var slices = new AtomicInteger();
+        checker.step(steps);
+        requests.work(
+            () -> Share.WHOLE, checker, outbox, () -> slices.incrementAndGet() < slicesPerStep);
+      }
+      assertThat(answer.getNow(null).needs().coverages()).hasSize(WATCHES);
+      return steps;
+    }
+  }
+}
