@@ -96,7 +96,8 @@ snapshots and the transfer of a snapshot. The last column names any later decisi
 | | [keepers](keepers.md), [splitting](splitting.md) | a third node's copy of each snapshot, and splitting a live share | how often a keeper gets one, by [upkeep](upkeep.md) |
 | | [upkeep](upkeep.md) | a budget for a keeper's snapshots, and bases and evidence away from the first racer | |
 | | [status-off-the-path](status-off-the-path.md) | a status that stalls no store and no checker | |
-| | [helping-an-overload](helping-an-overload.md) | a third checker or a split only where nodes have the cores | |
+| | [first-trim](first-trim.md) | why the fleet stalled at a trim, and what the rest of a node and a failure cost | |
+| | [helping-an-overload](helping-an-overload.md) | a share moves or is split only where nodes have the cores | |
 | ledger | [ledger](ledger.md), [ledger-transport](ledger-transport.md) | Ratis, made safe against lost disks, on blocking sockets | |
 | | [commits](commits.md) | batches, packed detections, early elections, and a budget for requests | |
 | | [forcing](forcing.md) | a command, not a file, says that a ledger is current | |

@@ -26,7 +26,19 @@ A third checker needs 1.4 times a racer's cores, idle. With a share *m* of match
 as fast: 1.14 at the old limit of a quarter, and 1.25 at the new one of 40%. Waits for the stores used to count as
 matching, and no longer do.
 
-## What was not shown
+## On real cores
 
-`JobPlacementTest` plays these rules on made-up health. They were not measured on slow machines. The factors are reasoned,
-and not tuned. A split that does not catch up is still never called off.
+Those rules had been played only on made-up health. Real runs showed three faults.
+
+| run | what happened | change |
+| --- | --- | --- |
+| The fleet and its six nodes on eight cores | Two more nodes opened checkers at the same moment, as for a split, and never caught up. Their own cores counted towards the half that an heir needs | Only idle cores count. In a later run on starved cores, 25 s behind, no further checker opened |
+| The same | Nothing ended that | A split whose heirs do not gain for 40 s is called off |
+| Six nodes of one core, with busy loops on the racers' | One racer was replaced after 16 s, and the other never. A spare node also stores, which probably left it too little idle | All of its cores compare with all of the racer's. A late answer does not start the probation again |
+
+A third checker beside slow racers also left them checking for ever, and the share with one node that was level. The ledger now names other racers, by a split into one
+part, and the usual handover does the rest.
+
+A run that is behind was always told to get more cores. It is now told so only if its best checker's node has none to spare.
+
+The factors are reasoned, and not tuned.

@@ -96,6 +96,7 @@ their file names.
 - [One Curator client lowered the flag under another's hold](curator-two-clients-lower-one-flag.md)
 - [A leadership that a suspension ended had no stamp](latch-reconnect-then-kill-is-false-alarm.md)
 - [A semaphore's timeout became a lease](lease-timeout-becomes-a-lease.md)
+- [Every node verified the same trim, the racers too](racers-all-take-evidence.md)
 - [Closing the client raced with a selector's stamp](selector-shutdown-as-documented-is-false-alarm.md)
 
 ## HTTP and OpenTelemetry
@@ -138,6 +139,7 @@ their file names.
 - [A flag that a request's listener lowered was a false alarm](servlet-request-listener-false-alarm.md)
 - [A discarded write counted as the whole body](servlet-reset-then-flush-false-alarm.md)
 - [A response was called covered before its trailers were made](servlet-trailer-supplier-false-alarm.md)
+- [A run of many watches got no base while it was behind](survey-never-ends-in-a-backlog.md)
 - [A copied Kafka batch gave a false alarm with no agent](telemetry-copied-batch-false-alarm.md)
 - [A message that was published in a transaction gave a false alarm](telemetry-transaction-false-alarm.md)
 - [On Tomcat 10 the filter turned a 500 into a 200](tomcat-10-failure-after-forward-becomes-200.md)
