@@ -1,6 +1,7 @@
 package io.cutwatch.simulation;
 
 import io.cutwatch.node.histories.TrimmableHistories;
+import io.cutwatch.store.Prefetches;
 import io.cutwatch.store.Store;
 import io.cutwatch.store.StoreStatus;
 import io.cutwatch.store.bytes.Copy;
@@ -11,7 +12,12 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** A simulated node's store, as its checking and trimming use it. */
-record StoreHistories(World world, SimulatedNode node, Store store) implements TrimmableHistories {
+record StoreHistories(World world, SimulatedNode node, Store store, Prefetches prefetches)
+    implements TrimmableHistories {
+  StoreHistories(World world, SimulatedNode node, Store store) {
+    this(world, node, store, new Prefetches(store));
+  }
+
   @Override
   public void mirror(String run, boolean wanted) {
     store.mirror(run, wanted);
@@ -28,7 +34,7 @@ record StoreHistories(World world, SimulatedNode node, Store store) implements T
     try {
       store.read(run, history, offset, into, length);
     } catch (UncheckedIOException notHere) {
-      CompletableFuture<byte[]> fetched = store.fetch(run, history, offset, length);
+      CompletableFuture<byte[]> fetched = prefetches.fetch(run, history, offset, length);
       if (fetched == null) {
         throw notHere;
       }
@@ -38,6 +44,11 @@ record StoreHistories(World world, SimulatedNode node, Store store) implements T
         throw notHere;
       }
     }
+  }
+
+  @Override
+  public void prefetch(String run, long history, long offset, int length) {
+    prefetches.start(run, history, offset, length);
   }
 
   /** A node waits for its fetch. The one thread here cannot, so it looks at the peer directly. */
