@@ -1,6 +1,6 @@
 package io.cutwatch.store;
 
-import io.cutwatch.store.mirror.Mirror;
+import io.cutwatch.store.partitions.MirrorCache;
 import io.cutwatch.store.partitions.Partition;
 import io.cutwatch.wire.Message;
 import io.cutwatch.wire.Page;
@@ -92,9 +92,9 @@ final class RangeQueue {
   private void answered(Partition partition, Map<Long, Wish> asked, Page page) {
     open--;
     asked.values().forEach(wish -> unansweredBytes -= wish.range.length());
-    Mirror mirror = partition.run.mirror;
-    if (mirror != null) {
-      mirror.cache.add(page);
+    MirrorCache cache = partition.run.cache;
+    if (cache != null) {
+      cache.add(page);
     }
     for (PageCursor piece = new PageCursor(page); piece.next(); ) {
       Wish met = Objects.requireNonNull(asked.remove(piece.history()));

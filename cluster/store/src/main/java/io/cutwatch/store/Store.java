@@ -7,10 +7,10 @@ import io.cutwatch.store.bytes.Read;
 import io.cutwatch.store.disk.Disk;
 import io.cutwatch.store.disk.StoreLimits;
 import io.cutwatch.store.disk.Worker;
-import io.cutwatch.store.mirror.FetchedBytes;
 import io.cutwatch.store.mirror.Mirror;
-import io.cutwatch.store.mirror.MirrorCache;
 import io.cutwatch.store.partitions.DamagedFile;
+import io.cutwatch.store.partitions.FetchedBytes;
+import io.cutwatch.store.partitions.MirrorCache;
 import io.cutwatch.store.partitions.Partition;
 import io.cutwatch.store.partitions.RunStorage;
 import io.cutwatch.wire.Clock;
@@ -289,13 +289,11 @@ public final class Store {
     }
     shippers.hintsChanged();
     RunStorage run = catalog.findOrMakeRun(name);
-    Mirror mirror =
-        wanted
-            ? new Mirror(name, new MirrorCache(run, catalog.pool, fetched, limits), growth)
-            : null;
+    Mirror mirror = wanted ? new Mirror(name, growth) : null;
     if (mirror != null) {
       kept(name, (same, history, length, alive) -> mirror.coverage.add(history, 0, length, alive));
     }
+    run.cache = wanted ? new MirrorCache(run, catalog.pool, fetched, limits) : null;
     run.mirror = mirror;
     run.partitions.values().forEach(Partition::retellMirror);
     if (mirror != null) {
@@ -356,15 +354,15 @@ public final class Store {
     }
     List<Partition> grown =
         catalog.partitions().stream().filter(each -> each.recent.hasQueue()).toList();
-    List<Mirror> mirrors = new ArrayList<>();
+    List<MirrorCache> caches = new ArrayList<>();
     for (String name : repairer.mirroredRuns()) {
-      Mirror mirror = catalog.findOrMakeRun(name).mirror;
-      if (mirror != null && mirror.cache.bytes() > 0) {
-        mirrors.add(mirror);
-        mirror.cache.tick(mirror.coverage.size(), clock.millis());
+      MirrorCache cache = catalog.findOrMakeRun(name).cache;
+      if (cache != null && cache.bytes() > 0) {
+        caches.add(cache);
+        cache.tick(clock.millis());
       }
     }
-    if (grown.isEmpty() && mirrors.isEmpty()) {
+    if (grown.isEmpty() && caches.isEmpty()) {
       compare();
       return;
     }
@@ -372,7 +370,7 @@ public final class Store {
     transposer.submit(
         () -> {
           grown.forEach(partition -> partition.recent.transpose());
-          mirrors.forEach(mirror -> mirror.cache.transpose());
+          caches.forEach(MirrorCache::transpose);
           return true;
         },
         done -> compare(),

@@ -5,6 +5,7 @@ import io.cutwatch.store.disk.Disk;
 import io.cutwatch.store.disk.StoreLimits;
 import io.cutwatch.store.mirror.Mirror;
 import io.cutwatch.store.partitions.DirectoryCache;
+import io.cutwatch.store.partitions.MirrorCache;
 import io.cutwatch.store.partitions.Partition;
 import io.cutwatch.store.partitions.RunStorage;
 import io.cutwatch.store.partitions.SetAside;
@@ -177,6 +178,7 @@ public final class StoreCatalog {
     if (run != null) {
       run.deleted = true;
       run.mirror = null;
+      run.cache = null;
       partitions.removeIf(partition -> partition.run.deleted);
       streams.values().removeIf(stream -> stream.partition.run.deleted);
       unconfirmedBytes = streams.values().stream().mapToLong(Stream::countedBytes).sum();
@@ -198,10 +200,11 @@ public final class StoreCatalog {
   /** Makes a page readable, and then tells of it. Unless {@code kept}, it is only cached. */
   void pageConfirmed(Partition partition, Page page, boolean kept) {
     Mirror mirror = partition.run.mirror;
+    MirrorCache cache = partition.run.cache;
     if (kept) {
       keep(partition, page);
-    } else if (mirror != null) {
-      mirror.cache.add(page);
+    } else if (cache != null) {
+      cache.add(page);
     }
     if (mirror != null) {
       mirror.pageConfirmed(page);

@@ -10,8 +10,7 @@ import java.util.List;
 
 /**
  * A run as the node that checks it sees it: every confirmed byte, whichever stores keep it. It
- * hands pages to the listener. The bytes that do not belong here go to its cache. For the store's
- * thread, except where noted.
+ * hands pages to the listener. For the store's thread, except where noted.
  */
 public final class Mirror {
   private static final int MAX_READ_AHEAD_BYTES = 256 << 10;
@@ -22,14 +21,11 @@ public final class Mirror {
   /** What the listener has been told, and the pages that wait behind a hole. For any thread. */
   public final Coverage coverage = new Coverage();
 
-  public final MirrorCache cache;
-
   private final String run;
   private final GrowthListener listener;
 
-  public Mirror(String run, MirrorCache cache, GrowthListener listener) {
+  public Mirror(String run, GrowthListener listener) {
     this.run = run;
-    this.cache = cache;
     this.listener = listener;
   }
 

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * The blocks of a {@link Segment}, for bytes that are no copy. They may be of any groups, nothing
  * is synced, and the directory is only in memory. Immutable.
  */
-public record CacheFile(Disk disk, String name, long bytes, SegmentDirectory directory) {
+record CacheFile(Disk disk, String name, long bytes, SegmentDirectory directory) {
   private static final int HEAP_PER_EXTENT = 4 * Long.BYTES;
 
   /**
@@ -22,7 +22,7 @@ public record CacheFile(Disk disk, String name, long bytes, SegmentDirectory dir
    *
    * @param tables in the order of their histories
    */
-  public static @Nullable CacheFile write(
+  static @Nullable CacheFile write(
       Disk disk, String name, int blockBytes, RunStorage run, List<Memtable> tables)
       throws IOException {
     var extents = new ExtentWriter(disk, name, blockBytes);
@@ -43,7 +43,7 @@ public record CacheFile(Disk disk, String name, long bytes, SegmentDirectory dir
   }
 
   /** Fills in what it has, and returns whether it has any of that. */
-  public boolean read(Read read) throws IOException {
+  boolean read(Read read) throws IOException {
     long from = read.firstMissing(read.from);
     int first = directory.search(read.history, from);
     int next = first;
@@ -57,7 +57,7 @@ public record CacheFile(Disk disk, String name, long bytes, SegmentDirectory dir
     return next > first;
   }
 
-  public long heapBytes() {
+  long heapBytes() {
     return (long) HEAP_PER_EXTENT * directory.size();
   }
 }

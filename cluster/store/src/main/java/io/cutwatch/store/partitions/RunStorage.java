@@ -40,6 +40,9 @@ public final class RunStorage {
   /** Present while this node reads the run as it comes. */
   public volatile @Nullable Mirror mirror;
 
+  /** Present along with the mirror. */
+  public volatile @Nullable MirrorCache cache;
+
   public volatile boolean deleted;
 
   private boolean directoryIsDurable;
@@ -113,7 +116,7 @@ public final class RunStorage {
   /** Whether a {@link #read} would find these bytes, unless they are damaged. */
   public boolean has(long history, long offset, int length) {
     var asking = new Read(history, offset, null, 0, length);
-    Mirror reading = mirror;
+    MirrorCache cached = cache;
     Partition partition = partitions.get(Placement.groupOf(history));
     if (partition != null) {
       if (partition.coverage.firstMissing(history, offset) < asking.to) {
@@ -121,8 +124,8 @@ public final class RunStorage {
       }
       asking.cover(offset, partition.coverage.firstMissing(history, offset));
     }
-    if (reading != null && !asking.isDone()) {
-      reading.cache.read(asking);
+    if (cached != null && !asking.isDone()) {
+      cached.read(asking);
     }
     return asking.isDone();
   }
@@ -132,14 +135,14 @@ public final class RunStorage {
     if (read.from < start(read.history)) {
       throw new IOException("history " + HistoryIds.format(read.history) + " has been trimmed");
     }
-    Mirror reading = mirror;
+    MirrorCache cached = cache;
     Partition partition = partitions.get(Placement.groupOf(read.history));
     // Bytes in memory are behind locks, which a checker in a backlog would mostly wait for.
     if (partition != null && partition.readIfFiled(read)) {
       return;
     }
-    if (reading != null) {
-      reading.cache.read(read);
+    if (cached != null) {
+      cached.read(read);
     }
     if (partition != null && !read.isDone()) {
       partition.read(read);

@@ -8,6 +8,7 @@ import io.cutwatch.store.CountingDisk;
 import io.cutwatch.store.Prefetches;
 import io.cutwatch.store.SteppedStore;
 import io.cutwatch.store.disk.StoreLimits;
+import io.cutwatch.store.partitions.FetchedBytes;
 import io.cutwatch.wire.Address;
 import io.cutwatch.wire.Extent;
 import io.cutwatch.wire.Link;

@@ -1,4 +1,4 @@
-package io.cutwatch.store.mirror;
+package io.cutwatch.store.partitions;
 
 import static io.cutwatch.store.SteppedStore.bytes;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,7 +9,6 @@ import io.cutwatch.store.bytes.BlockPool;
 import io.cutwatch.store.bytes.Read;
 import io.cutwatch.store.bytes.RecentBytes;
 import io.cutwatch.store.disk.StoreLimits;
-import io.cutwatch.store.partitions.RunStorage;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -38,8 +37,7 @@ class FetchedBytesTest {
   void start() throws IOException {
     world = SteppedStore.withNoView(new CountingDisk(directory), StoreLimits.DEFAULT);
     fetched = new FetchedBytes(world.disk, world, world, 4092);
-    run.mirror =
-        new Mirror(run.name, new MirrorCache(run, pool, fetched, StoreLimits.DEFAULT), world);
+    run.cache = new MirrorCache(run, pool, fetched, StoreLimits.DEFAULT);
   }
 
   @AfterEach
@@ -111,11 +109,11 @@ class FetchedBytesTest {
 
   @Test
   void aSlowDiskIsNotWaitedFor() {
-    MirrorCache cache = run.mirror.cache;
+    MirrorCache cache = run.cache;
     int half = StoreLimits.DEFAULT.minLogBytes();
     for (long offset = 0; offset < 8L * half; offset += MIB) {
       cache.add(SteppedStore.page(HISTORY, offset, MIB, 0));
-      cache.tick(1, 0);
+      cache.tick(0);
     }
 
     assertThat(cache.bytes()).isLessThan(5L * half);
@@ -162,7 +160,7 @@ class FetchedBytesTest {
   @Test
   void theFilesOfARunThatIsNoLongerMirroredGoAtOnce() {
     keep(0, 100);
-    run.mirror = null;
+    run.cache = null;
     tickAfter(1);
 
     assertThat(directory.resolve(FetchedBytes.DIRECTORY)).isEmptyDirectory();

@@ -1,11 +1,11 @@
-package io.cutwatch.store.mirror;
+package io.cutwatch.store.partitions;
 
 import io.cutwatch.store.bytes.BlockPool;
 import io.cutwatch.store.bytes.Memtable;
 import io.cutwatch.store.bytes.Read;
 import io.cutwatch.store.bytes.RecentBytes;
 import io.cutwatch.store.disk.StoreLimits;
-import io.cutwatch.store.partitions.RunStorage;
+import io.cutwatch.store.mirror.Mirror;
 import io.cutwatch.wire.Page;
 import io.cutwatch.wire.PageCursor;
 import io.cutwatch.wire.Placement;
@@ -58,7 +58,7 @@ public final class MirrorCache {
   }
 
   /** Fills in what it has. Any thread may call this. */
-  public void read(Read read) {
+  void read(Read read) {
     // Bytes move from memory to the disk, so in this order none is missed.
     RecentBytes recent = of(read.history);
     recent.read(read);
@@ -74,8 +74,10 @@ public final class MirrorCache {
     byGroup.stream().filter(RecentBytes::hasQueue).forEach(RecentBytes::transpose);
   }
 
-  /** Call while it has bytes, with the number of the run's histories. It may begin a new half. */
-  public void tick(int histories, long nowMillis) {
+  /** Call while it has bytes. It may begin a new half. */
+  public void tick(long nowMillis) {
+    Mirror mirror = run.mirror;
+    int histories = mirror == null ? 0 : mirror.coverage.size();
     long wanted = (long) BLOCKS_PER_HISTORY * limits.blockBytes() * histories;
     long halfBytes = Math.max(limits.minLogBytes(), Math.min(MAX_HALF_BYTES, wanted));
     long bytes = bytes();

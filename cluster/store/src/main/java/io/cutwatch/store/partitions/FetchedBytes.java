@@ -1,11 +1,9 @@
-package io.cutwatch.store.mirror;
+package io.cutwatch.store.partitions;
 
 import io.cutwatch.store.bytes.Memtable;
 import io.cutwatch.store.bytes.Read;
 import io.cutwatch.store.disk.Disk;
 import io.cutwatch.store.disk.Worker;
-import io.cutwatch.store.partitions.CacheFile;
-import io.cutwatch.store.partitions.RunStorage;
 import io.cutwatch.wire.Clock;
 import java.io.IOException;
 import java.util.HashSet;
@@ -22,8 +20,8 @@ import org.slf4j.LoggerFactory;
  * is fetched again. For the store's thread, except where noted.
  */
 public final class FetchedBytes {
-  static final String DIRECTORY = "fetched";
-  static final long IDLE_MILLIS = 120_000;
+  public static final String DIRECTORY = "fetched";
+  public static final long IDLE_MILLIS = 120_000;
 
   private static final Logger LOG = LoggerFactory.getLogger(FetchedBytes.class);
   private static final long TEND_MILLIS = 1_000;
@@ -142,7 +140,7 @@ public final class FetchedBytes {
       if (nowMillis - kept.usedMillis < IDLE_MILLIS) {
         beingRead.add(kept.run);
       }
-      if (kept.damaged || kept.run.mirror == null || !beingRead.contains(kept.run)) {
+      if (kept.damaged || kept.run.cache == null || !beingRead.contains(kept.run)) {
         drop(kept);
       }
     }
