@@ -83,9 +83,19 @@ An agent cannot speed a server up, so the gains show an error of up to 7%. The t
 to 17% slower than its twin, so the new design is compared with the twin. The older ones had only that slower baseline,
 which flatters them. The three changes were not measured apart.
 
+Two more changes followed. Each was timed in one run of 20 to 26 slices, on one thread of a busy machine, so these are
+only hints:
+
+| change | loss |
+| --- | --- |
+| A spent budget sends nothing. | 8% by datagrams, where one host lost 3%. |
+| Ends that share memory leave the mailbox and its lock alone. | Short connections lose 27%, against 32% in the same run. |
+
 [`zookeeper`](../measuring/experiments/agent-tcp/zookeeper) saturates three servers with writes, under the example's
 rules, which set a gauge at each commit. With notices for eight hops, on four shared cores, the mean fell by 4% from
-25,650 writes a second.
+25,650 writes a second. With notices with news, on five cores of a busy machine, it fell from 27,300 by 6% on one host,
+and by 8% with datagrams. That is one run of 20 slices, which ranged from 18,000 to 35,000, so it cannot tell the two
+designs apart. The run on idle cores gave no result, for an unknown reason.
 
 ## How frames began without a wait
 
@@ -148,9 +158,8 @@ names the class that has it. The other watched the writes of an `AtomicLong`, wh
 
 ## What stands in the way
 
-- **Short connections** cost about 35 µs each. A profile on busy cores was flat: three calls of the kernel for the
-  addresses, a mailbox's lock and tables, and cold lines of the board. The slices hold only a few seconds of work, so some
-  may be warm-up. Ends that share memory could leave the mailbox out.
+- **Short connections** cost about 30 µs each. A profile on busy cores was flat: calls of the kernel for the addresses, and
+  cold lines of the board. The slices hold only a few seconds of work, so some may be warm-up.
 - **A flag on every request, between hosts,** needs a datagram for every reply, and a process's threads share one UDP
   socket. Only frames, or a join before the checker, avoid that.
 - **A read from another host** costs a call of the kernel, to look for mail.

@@ -7,12 +7,14 @@ import org.jspecify.annotations.Nullable;
 
 /** This end of a TCP connection on a named port, and its ways to the other end's agent. */
 public final class Connection {
-  final long id = ThreadLocalRandom.current().nextLong() | 1;
+  /** In a client's id: it expects to share memory, so its opening has no datagram. */
+  private static final long EXPECTS_MEMORY = 2;
+
+  final long id;
   final InetSocketAddress remote;
   final long since;
   final News.Told told = new News.Told();
   final Mailbox mailbox;
-  final Inbox inbox;
   final Inflow in;
   final Outflow out;
 
@@ -20,13 +22,16 @@ public final class Connection {
   final @Nullable SharedLine line;
 
   private final Network network;
-  private final Flow outgoing;
+  private final InetSocketAddress local;
 
   /** Null at the server's end. */
   private final Network.@Nullable Server server;
 
   /** Where datagrams go until the peer's agent has sent one. */
   private final List<Contact> likelyAgents;
+
+  /** Ends that share memory mostly do without, and so stay clear of the mailbox's lock. */
+  private volatile @Nullable Inbox inbox;
 
   private boolean wasPaired;
   private volatile boolean isConnecting;
@@ -51,6 +56,12 @@ public final class Connection {
     this.mailbox = mailbox;
     this.since = since;
     this.server = server;
+    this.local = local;
+    long random = ThreadLocalRandom.current().nextLong() | 1;
+    id =
+        server != null && network.isNear(server)
+            ? random | EXPECTS_MEMORY
+            : random & ~EXPECTS_MEMORY;
     SharedLine.Host host = network.host;
     if (host == null
         || !(remote.getAddress().isLoopbackAddress()
@@ -61,22 +72,43 @@ public final class Connection {
     } else {
       line = new SharedLine(host, id, remote, local, since, listeningSince);
     }
-    outgoing = Flow.of(local, remote);
-    inbox = mailbox.claim(Flow.of(remote, local), this::couldBePeer);
+    boolean isPaired = line != null && line.isPaired();
+    long client = server == null && line != null ? line.peer() : id;
+    if (!sharesMemory() || (client & EXPECTS_MEMORY) == 0) {
+      inbox();
+    }
     if (server != null) {
       likelyAgents = List.of(new Contact(remote, since));
     } else {
-      boolean isFound = inbox.agent() != null || (line != null && line.isPaired());
-      likelyAgents = isFound ? List.of() : mailbox.greetersAt(remote.getAddress());
+      likelyAgents =
+          isPaired || inbox().agent() != null ? List.of() : mailbox.greetersAt(remote.getAddress());
     }
     in = new Inflow(this, network);
     out = new Outflow(this, network);
+  }
+
+  Inbox inbox() {
+    Inbox claimed = inbox;
+    return claimed != null ? claimed : claimInbox();
+  }
+
+  private synchronized Inbox claimInbox() {
+    Inbox claimed = inbox;
+    if (claimed == null) {
+      claimed = mailbox.claim(Flow.of(remote, local), this::couldBePeer);
+      inbox = claimed;
+      if (isClosed) {
+        mailbox.close(claimed);
+      }
+    }
+    return claimed;
   }
 
   /** After a reset, a later connection can have the same ends while this one is still open. */
   private boolean couldBePeer(Contact agent) {
     return server == null
         ? network.now() - since <= Network.OPENING_NANOS
+            || (line != null && line.hasPeerSince(agent.time()))
         : Math.abs(agent.time() - since) <= Network.BETWEEN_GREETINGS_NANOS;
   }
 
@@ -149,7 +181,11 @@ public final class Connection {
     if (!isClosed) {
       isClosed = true;
       out.stop();
-      mailbox.close(inbox);
+      synchronized (this) {
+        if (inbox != null) {
+          mailbox.close(inbox);
+        }
+      }
     }
   }
 
@@ -165,20 +201,28 @@ public final class Connection {
     }
   }
 
-  /** Whether some agent may want them. A client expects a server to be where it just was. */
+  /** A client expects a server to be where it just was. */
+  boolean opensInMemory() {
+    return (id & EXPECTS_MEMORY) != 0 && sharesMemory();
+  }
+
+  boolean expectsMemory() {
+    return opensInMemory() && network.now() - since <= Network.OPENING_NANOS;
+  }
+
+  /** Whether some agent may want them. */
   boolean needsDatagrams() {
-    if (line != null
-        && (line.isPaired() || (sharesMemory() && server != null && network.isNear(server)))) {
+    if ((line != null && line.isPaired()) || expectsMemory()) {
       return false;
     }
-    return inbox.agent() != null
+    return inbox().agent() != null
         || (!likelyAgents.isEmpty() && (server != null || !in.isFromAStranger()));
   }
 
   void post(Notice notice) {
-    Contact agent = inbox.agent();
+    Contact agent = inbox().agent();
     for (Contact each : agent == null || server != null ? likelyAgents : List.of(agent)) {
-      mailbox.send(outgoing, notice, each);
+      mailbox.send(Flow.of(local, remote), notice, each);
     }
   }
 

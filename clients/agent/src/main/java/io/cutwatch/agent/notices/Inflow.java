@@ -19,7 +19,7 @@ final class Inflow {
 
   /** Whether the peer seems to have no agent that can be heard. A stale answer does no harm. */
   boolean isFromAStranger() {
-    return readsBeforeANotice == READS_OF_A_STRANGER && connection.inbox.agent() == null;
+    return readsBeforeANotice == READS_OF_A_STRANGER && connection.inbox().agent() == null;
   }
 
   /** The connect has succeeded, or the program has accepted it. */
@@ -35,7 +35,9 @@ final class Inflow {
 
   synchronized void hearOpening(boolean mustSettle) {
     if (settledUntil == 0) {
-      boolean isHeard = hear(notices(), Notice.OPENED);
+      boolean isEarly =
+          connection.expectsMemory() && connection.line != null && !connection.line.isPaired();
+      boolean isHeard = !isEarly && hear(notices(), Notice.OPENED);
       if (isHeard || mustSettle) {
         settle(Notice.OPENED, isHeard);
       }
@@ -90,7 +92,7 @@ final class Inflow {
     if (!isFromAStranger()) {
       connection.mailbox.collect();
     }
-    return connection.inbox;
+    return connection.inbox();
   }
 
   private boolean hear(Notices notices, long position) {

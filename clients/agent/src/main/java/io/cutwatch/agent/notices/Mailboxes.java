@@ -41,7 +41,7 @@ final class Mailboxes {
 
   /** The program's own use of a UDP port comes first. The agent's passes through the hooks too. */
   void giveWay(InetSocketAddress wanted) {
-    for (Mailbox mailbox : all) {
+    for (Mailbox mailbox : List.copyOf(all)) {
       if (!Thread.holdsLock(this) && overlap(mailbox.post.address(), wanted)) {
         all.remove(mailbox);
         mailbox.post.close();

@@ -29,7 +29,7 @@ final class Outflow {
    * @param isNeeded whether it must go whatever the budget
    */
   synchronized void open(Network.Opening opening, boolean isNeeded) {
-    boolean posts = connection.needsDatagrams();
+    boolean posts = !connection.opensInMemory() && connection.needsDatagrams();
     boolean shares = connection.sharesMemory();
     if (!network.isBlind() && (shares || (posts && (isNeeded || network.mayPost())))) {
       connection.told.set(opening.told());

@@ -40,6 +40,7 @@ final class SharedLine implements Notices {
   private final long until;
 
   private volatile long peer;
+  private volatile long peerSince;
   private volatile boolean isAbandoned;
   private long ownHead;
 
@@ -118,9 +119,19 @@ final class SharedLine implements Notices {
       return false;
     }
     if (peer == 0 && sender != 0) {
+      peerSince = theirs.since();
       peer = sender;
     }
     return sender != 0;
+  }
+
+  /** The other end's id, or 0 if they have not been paired. */
+  long peer() {
+    return peer;
+  }
+
+  boolean hasPeerSince(long time) {
+    return peer != 0 && peerSince == time;
   }
 
   void put(Notice notice) {
