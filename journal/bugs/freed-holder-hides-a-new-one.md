@@ -7,6 +7,6 @@ Found by `LatecomersTest`, once its checkers drew small limits. The code of 0.5.
 **Cause.** A track remembers the holders of a key with which it is settled, and visits none if those are as many as the key has. After a base, the collector freed a settled holder,
 and another process took the key. The two counts were equal again, though the new holder was not settled.
 
-**Fix.** What is settled is forgotten whenever the collector has worked. It only spares proposals, so that costs one more for each pair after a base.
+**Fix.** At first, what was settled was forgotten whenever the collector had worked. Now equal counts only prompt a look at each holder, and its result is kept until the key gets another.
 
 **Test.** `LatecomersTest.aHolderThatWasFreedHidesNoNewOne`. Both of its seeds failed.

@@ -7,7 +7,6 @@ import io.cutwatch.checker.index.Frontier;
 import io.cutwatch.checker.index.Landmarks;
 import io.cutwatch.checker.index.PackedPoint;
 import io.cutwatch.checker.index.Relays;
-import io.cutwatch.checker.index.RowPrefetch;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
 
@@ -32,7 +31,6 @@ public final class Handoffs {
   private final BidirectionalSearch search;
   private final Cones cones;
   private final Relays relays;
-  private final RowPrefetch prefetch;
   private final ClockEntries clockEntries;
 
   /**
@@ -51,7 +49,6 @@ public final class Handoffs {
     landmarks = run.landmarks();
     cones = new Cones(run, effort, patience, pasts);
     relays = new Relays(run, effort);
-    prefetch = new RowPrefetch(run);
   }
 
   /** The cones that are searched when the quick ways fail. A shard's watches share these too. */
@@ -65,20 +62,6 @@ public final class Handoffs {
 
   public ClockEntries clockEntries() {
     return clockEntries;
-  }
-
-  /** This will soon be asked of {@link #follows}. Call {@link #prefetch} after a batch of these. */
-  public void expect(int from, long time, int target, long least) {
-    if (from != target
-        && least < time
-        && target < run.all().size()
-        && !isKnown(from, time, target, least)) {
-      prefetch.add(from, time, target, least);
-    }
-  }
-
-  public void prefetch() {
-    prefetch.load();
   }
 
   /** Whether the records read so far put the target's time in the past of the point. */

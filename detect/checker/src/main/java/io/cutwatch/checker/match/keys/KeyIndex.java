@@ -2,7 +2,6 @@ package io.cutwatch.checker.match.keys;
 
 import static io.cutwatch.checker.scratch.Scratch.NULL;
 
-import io.cutwatch.checker.causality.Handoffs;
 import io.cutwatch.checker.index.Key;
 import io.cutwatch.checker.index.PackedPoint;
 import io.cutwatch.checker.index.Thresholds;
@@ -53,7 +52,6 @@ public final class KeyIndex {
   private final SharedHolds shared;
   private final Prefetch prefetch;
   private final Prefetch notes;
-  private final Handoffs handoffs;
   private final Origin origin;
   private final Outages outages;
   private final WallLimits limits;
@@ -99,7 +97,6 @@ public final class KeyIndex {
     groups = new Groups(shard.scratch(), spaces, watch.limits().setDeadlines());
     prefetch = new Prefetch(shard.scratch());
     notes = new Prefetch(shard.scratch());
-    handoffs = shard.handoffs();
 
     needsShelves = plan.choosesKeys();
     tracks = new Tracks(shard, spaces, groups, this::shelvesLowered);
@@ -164,13 +161,9 @@ public final class KeyIndex {
       if (note != NULL) {
         notes.add(note);
       }
-      if (changes.get(i).raises() && prefetch.address(i) != NULL) {
-        turns.predictHandoff(prefetch.address(i), changes.get(i), handoffs);
-      }
     }
     notes.load(1);
     notes.clear();
-    handoffs.prefetch();
     shared.prefetch(prefetch);
   }
 
@@ -411,14 +404,15 @@ public final class KeyIndex {
     }
   }
 
-  /** {@code done} has timelines that hold the key, but need no visit. */
-  public void forEachRival(int flag, String key, BitSet done, LongConsumer action) {
+  /** Visits at least the tracks that may overlap the newcomer, but for those of settled holders. */
+  public void forEachRival(int flag, String key, SettledHolders settled, LongConsumer action) {
     long group = upToDate(null, flag, Key.of(key));
     if (!mayHaveEnoughHolders(group, flag)) {
       return;
     }
     enterInTracks(group);
-    if (done.cardinality() < groups.holders(group) && !shared.forEachRival(group, done, action)) {
+    BitSet done = settled.timelines;
+    if (!settled.cover(groups, group) && !shared.forEachRival(group, done, action)) {
       succession.forEachRival(group, timeline -> !done.get(timeline), action);
     }
   }
@@ -426,7 +420,7 @@ public final class KeyIndex {
   /** How many wanted processes may have held the key beside the newcomer, if fewer than enough. */
   public int countRivals(int flag, String key, Predicate<Timeline> wanted, int enough) {
     var rivals = new LongArrayList();
-    forEachRival(flag, key, new BitSet(), rivals::addLong);
+    forEachRival(flag, key, new SettledHolders(), rivals::addLong);
     int count = 0;
     for (int i = 0; i < rivals.size() && count < enough; i++) {
       long track = rivals.getLong(i);

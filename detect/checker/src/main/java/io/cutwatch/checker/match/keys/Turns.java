@@ -2,11 +2,9 @@ package io.cutwatch.checker.match.keys;
 
 import static io.cutwatch.checker.scratch.Scratch.NULL;
 
-import io.cutwatch.checker.causality.Handoffs;
 import io.cutwatch.checker.index.PackedPoint;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
-import io.cutwatch.checker.match.changes.Change;
 import io.cutwatch.checker.match.elimination.Shard;
 import io.cutwatch.checker.scratch.Allocator;
 import io.cutwatch.checker.scratch.Scratch;
@@ -127,15 +125,6 @@ final class Turns {
     return notes == NULL
         ? NULL
         : notes + 1 + (PackedPoint.timeline(scratch.peek(group + COUNT_AND_END)) - 1) % PER_CHUNK;
-  }
-
-  /** Announces what {@link #isNext} would ask for this rise. The address may be wrong. */
-  void predictHandoff(long group, Change rise, Handoffs handoffs) {
-    handoffs.expect(
-        rise.timeline(),
-        rise.time(),
-        PackedPoint.timeline(scratch.peek(group + LATEST)),
-        PackedPoint.time(scratch.peek(group + COUNT_AND_END)));
   }
 
   /** Ends the latest turn, and returns true, if that is this holder's. */

@@ -11,6 +11,7 @@ import io.cutwatch.checker.match.elimination.WatchContext;
 import io.cutwatch.checker.match.families.Families;
 import io.cutwatch.checker.match.keys.KeyIndex;
 import io.cutwatch.checker.match.keys.Newcomer;
+import io.cutwatch.checker.match.keys.SettledHolders;
 import io.cutwatch.checker.match.keys.Tracks;
 import io.cutwatch.checker.match.pattern.Atom;
 import io.cutwatch.checker.match.pattern.Binding;
@@ -20,7 +21,6 @@ import io.cutwatch.checker.match.pattern.Pattern;
 import io.cutwatch.checker.match.pattern.Site;
 import io.cutwatch.checker.match.pattern.Symmetry;
 import java.util.ArrayDeque;
-import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.LongPredicate;
@@ -43,7 +43,7 @@ public final class Join {
   private static final int MANY_DONE = 16;
 
   private static final int TERM_BITS = 16;
-  private static final BitSet NOBODY = new BitSet();
+  private static final SettledHolders NOBODY = new SettledHolders();
 
   @FunctionalInterface
   interface Proposals {
@@ -382,7 +382,7 @@ public final class Join {
     private final Atom atom;
     private final String key;
     private final boolean isPair = order.length == 1 && newcomerKey >>> TERM_BITS != NULL;
-    private final BitSet done = isPair ? settledPairs.of(newcomerKey) : NOBODY;
+    private final SettledHolders done = isPair ? settledPairs.of(newcomerKey) : NOBODY;
     private final LongArrayList rivals = new LongArrayList();
     private int next;
     private @Nullable Timeline chosen;
@@ -406,13 +406,13 @@ public final class Join {
       long track = rivals.getLong(next++);
       Timeline holder = tracks.timeline(track);
       if (!binding.bind(atom, holder, key)) {
-        if (!done.isEmpty()) {
+        if (done.count() > 0) {
           settledPairs.add(newcomerKey, holder.number());
         }
       } else if (newcomer.mayOverlap(track)) {
         chosen = holder;
         return Step.CHOSEN;
-      } else if (done.cardinality() < MANY_DONE) {
+      } else if (done.count() < MANY_DONE) {
         index.succession().visitedInVain(track);
       }
       return Step.BUSY;

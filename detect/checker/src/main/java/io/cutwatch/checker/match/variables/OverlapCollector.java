@@ -9,10 +9,10 @@ import io.cutwatch.checker.match.elimination.WallLimits;
 import io.cutwatch.checker.match.elimination.WatchContext;
 import io.cutwatch.checker.match.keys.KeyIndex;
 import io.cutwatch.checker.match.keys.Newcomer;
+import io.cutwatch.checker.match.keys.SettledHolders;
 import io.cutwatch.checker.match.keys.TrackCursor;
 import io.cutwatch.checker.match.keys.Tracks;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.function.LongPredicate;
 import java.util.function.ToLongFunction;
@@ -61,7 +61,7 @@ final class OverlapCollector {
   /** Among the wanted tracks of one key. */
   static OverlapCollector ofKey(Join.Context context, int flag, String key, LongPredicate wanted) {
     var overlapCollector = new OverlapCollector(context, flag, List.of(), wanted);
-    context.index().forEachRival(flag, key, new BitSet(), overlapCollector.unseen::addLong);
+    context.index().forEachRival(flag, key, new SettledHolders(), overlapCollector.unseen::addLong);
     return overlapCollector;
   }
 

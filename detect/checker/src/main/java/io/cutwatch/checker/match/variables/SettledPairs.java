@@ -1,6 +1,6 @@
 package io.cutwatch.checker.match.variables;
 
-import java.util.BitSet;
+import io.cutwatch.checker.match.keys.SettledHolders;
 import org.agrona.collections.Long2ObjectHashMap;
 
 /**
@@ -10,11 +10,11 @@ import org.agrona.collections.Long2ObjectHashMap;
 final class SettledPairs {
   private static final int MAX_TRACKS = 16_384;
 
-  private final Long2ObjectHashMap<BitSet> holders = new Long2ObjectHashMap<>();
-  private final BitSet nobody = new BitSet();
+  private final Long2ObjectHashMap<SettledHolders> holders = new Long2ObjectHashMap<>();
+  private final SettledHolders nobody = new SettledHolders();
 
-  /** By timeline. {@code key} stands for a track as one trigger. Do not change the result. */
-  BitSet of(long key) {
+  /** {@code key} stands for a track as one trigger. Do not change the result. */
+  SettledHolders of(long key) {
     return holders.getOrDefault(key, nobody);
   }
 
@@ -22,6 +22,6 @@ final class SettledPairs {
     if (holders.size() == MAX_TRACKS && !holders.containsKey(key)) {
       holders.clear();
     }
-    holders.computeIfAbsent(key, absent -> new BitSet()).set(holder);
+    holders.computeIfAbsent(key, absent -> new SettledHolders()).add(holder);
   }
 }

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import io.cutwatch.checker.index.Effort;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.match.keys.KeyIndex;
+import io.cutwatch.checker.match.keys.SettledHolders;
 import io.cutwatch.checker.match.pattern.Atom;
 import io.cutwatch.checker.match.pattern.Binding;
 import io.cutwatch.checker.match.pattern.Pattern;
@@ -27,7 +28,7 @@ final class Vacancies {
   /** Fewer are tried as quickly as they are matched. */
   private static final int LEAST_WORTHWHILE = 3;
 
-  private static final BitSet NOBODY = new BitSet();
+  private static final SettledHolders NOBODY = new SettledHolders();
 
   private final Pattern pattern;
   private final KeyIndex index;

@@ -257,8 +257,6 @@ public final class VariableMatcher implements Matcher {
     collecting |= holds != null && holds.collectSome(most);
     if (collecting) {
       decider.forgetUnfinished();
-      // A settled holder that is freed would be counted in the place of a new one.
-      proposer.forgetSettled();
     }
     collecting |= families.collectSome(most);
     collecting |= gauges != null && gauges.collectSome(most);
