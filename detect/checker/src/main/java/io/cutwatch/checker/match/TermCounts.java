@@ -26,6 +26,7 @@ final class TermCounts {
   private final WatchContext context;
   private final KeyCounts keyCounts;
   private final List<Tally> tallies;
+  private final boolean countsKeys;
   private final boolean reported;
   private final boolean mayAwaitAKey;
   private String awaitedKey = "";
@@ -39,6 +40,7 @@ final class TermCounts {
     mayAwaitAKey =
         recorded.terms().stream().anyMatch(t -> t.negated() && t.key() instanceof KeyParts);
     List<Term> counted = reported || mayAwaitAKey ? recorded.terms() : List.of();
+    countsKeys = counted.stream().anyMatch(Term::selectsKeys);
     long[] uncounted = context.origin().uncounted();
     keyCounts = new KeyCounts(context.shard(), recorded, counted);
     tallies =
@@ -50,7 +52,7 @@ final class TermCounts {
 
   /** Counts on, within the allowed effort. */
   void step() {
-    counting = keyCounts.step();
+    counting = countsKeys && keyCounts.step();
   }
 
   /** Whether the last step ended before the counts were up to date. */

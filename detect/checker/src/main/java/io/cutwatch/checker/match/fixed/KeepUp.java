@@ -15,8 +15,9 @@ import org.jspecify.annotations.Nullable;
  * move up now and then all the same, so that no backlog builds up behind a part that rarely holds.
  *
  * <p>The older a head is, the more it is worth. A <em>round</em> first drops the heads that are
- * known with no search to have ended too soon. One that has outlived a round gets a short search.
- * Only one that has outlived several goes to the elimination, which may search every process.
+ * known with no search to have ended too soon. One that has outlived a few rounds, and so a
+ * landmark, gets a short search. Only one that has outlived more goes to the elimination, which may
+ * search every process.
  *
  * <p>In a backlog, each new landmark also gets a round that makes no short search and ages no head.
  * The parts so take their events before those leave the slabs.
@@ -25,7 +26,7 @@ final class KeepUp {
   /** Watches differ in their rest between rounds, so that their rounds do not come together. */
   private static final long LEAST_REST_NANOS = 500_000_000;
 
-  private static final int ROUNDS_TO_SEARCH = 1;
+  private static final int ROUNDS_TO_SEARCH = 3;
   private static final int ROUNDS_TO_ELIMINATION = 5;
 
   /** Bounds the short searches that a round makes in vain, as between groups that seldom talk. */

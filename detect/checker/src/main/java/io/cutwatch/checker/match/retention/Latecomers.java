@@ -100,7 +100,7 @@ public final class Latecomers {
   }
 
   public boolean areNone() {
-    return all().isEmpty() || !areMatched();
+    return !decidable || all().isEmpty() || !areMatched();
   }
 
   /** The rises that start them, in the order in which those were read. */
