@@ -156,6 +156,30 @@ class ManyWatchesCostTest {
   }
 
   @Test
+  void whileOnePartHasNoIntervalTheFlagsOfTheOthersBringNoTurn() {
+    var run = new ScriptedRun("rare@a AND NOT busy@b");
+    ScriptedProbe a = run.open("a");
+    ScriptedProbe b = run.open("b");
+    a.probe().flag("rare");
+    b.probe().flag("busy").set(true);
+    b.probe().flag("busy").set(false);
+    run.sight(0, a, b);
+    long before = run.checker.turnsTaken();
+
+    for (int change = 0; change < 100; change++) {
+      b.probe().flag("busy").set(change % 2 == 0);
+      run.ship(b);
+      run.stepWithoutTime();
+    }
+    assertThat(run.checker.turnsTaken()).isEqualTo(before);
+
+    a.probe().flag("rare").set(true);
+    run.ship(a);
+    run.pass(0);
+    assertThat(run.detections).hasSize(1);
+  }
+
+  @Test
   void watchesThatComeOneByOneCoverTheRunAndEndInOnePool() {
     Teams teams = new Teams(Stream.of());
     teams.hold(3, KEYS);
