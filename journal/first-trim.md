@@ -33,6 +33,9 @@ The verifier alone, on a recording of the fleet, with the first detection of 272
 
 What is left is 900 clocks that each visit about 2,000 histories, at a few cache misses a visit, and one pass over the history.
 
+With these changes, one run of the fleet on ten machines did not stall, and had every answer right. Its traffic was 0.32, of which HTTP, which carries the keepers' copies, was 0.089. A
+keeper is now sent about 4 MB a second at most. That was not measured there.
+
 ## Wrong guesses
 
 - **That the ledger's snapshot stalls detections,** since each base brings one on. Saving a table that had just taken 55 MB took 18 to 26 ms.

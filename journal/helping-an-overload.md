@@ -28,13 +28,14 @@ matching, and no longer do.
 
 ## On real cores
 
-Those rules had been played only on made-up health. Real runs showed three faults.
+Those rules had been played only on made-up health. Real runs showed these faults.
 
 | run | what happened | change |
 | --- | --- | --- |
 | The fleet and its six nodes on eight cores | Two more nodes opened checkers at the same moment, as for a split, and never caught up. Their own cores counted towards the half that an heir needs | Only idle cores count. In a later run on starved cores, 25 s behind, no further checker opened |
 | The same | Nothing ended that | A split whose heirs do not gain for 40 s is called off |
 | Six nodes of one core, with busy loops on the racers' | One racer was replaced after 16 s, and the other never. A spare node also stores, which probably left it too little idle | All of its cores compare with all of the racer's. A late answer does not start the probation again |
+| The fleet on ten machines, with those changes | The racers were 1 to 5 s behind after bursts. The run was split, was up to 11 s late for 25 s, and then kept up on four checkers of 2 cores each, for good | One burst can spoil two periods, so it takes three, or half a minute without gain. A split is called off if its donor catches up by itself. Not played there again |
 
 A third checker beside slow racers also left them checking for ever, and the share with one node that was level. The ledger now names other racers, by a split into one
 part, and the usual handover does the rest.

@@ -9,15 +9,17 @@ import io.cutwatch.wire.Address;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Ends each move once its heirs can take over, and calls it off if they do not gain on their donor.
- * For one thread.
+ * Ends each move once its heirs can take over, and calls it off if they do not gain on their donor
+ * or the donor keeps up again. For one thread.
  */
 final class Moves {
   private static final System.Logger LOG = System.getLogger(Moves.class.getName());
@@ -30,20 +32,41 @@ final class Moves {
 
   private static final int BAD_PERIODS = 2;
 
+  /** A split is for good, and each heir's racers read the whole run again. */
+  private static final long RECOVERED_NANOS = Duration.ofSeconds(12).toNanos();
+
   /** Each try costs the donor a snapshot, and the stores more readers. */
   private static final long BAN_NANOS = Duration.ofMinutes(10).toNanos();
+
+  /** For how long something has been true at every look. */
+  private static final class Spell {
+    private @Nullable Long sinceNanos;
+
+    /** Negative while it is false. */
+    long update(boolean holds, long nowNanos) {
+      long since = sinceNanos == null ? nowNanos : sinceNanos;
+      sinceNanos = holds ? Long.valueOf(since) : null;
+      return holds ? nowNanos - since : -1;
+    }
+  }
 
   /** {@code gapBytes} is how far the last heir was behind the donor as the period began. */
   private static final class Move {
     long periodNanos;
     long gapBytes = Long.MAX_VALUE;
     int badPeriods;
-    @Nullable Long readyNanos;
+    final Spell ready = new Spell();
+    final Spell donorLevel = new Spell();
+
+    /** This node began it, for an overload. */
+    boolean wasOverloaded;
+
     boolean seen;
   }
 
   private final Consumer<Command.OfSpread> submit;
   private final Map<Job, Move> moves = new HashMap<>();
+  private final Set<Job> splitForOverload = new HashSet<>();
   private final Map<Job, Long> calledOffNanos = new HashMap<>();
 
   Moves(Consumer<Command.OfSpread> submit) {
@@ -60,6 +83,7 @@ final class Moves {
       }
       Move move = moves.computeIfAbsent(donor, first -> begun(nowNanos));
       move.seen = true;
+      move.wasOverloaded |= splitForOverload.remove(donor);
       long donorsLag = leastLag(likelyCheckers(donor, plan, round));
       // An heir must outlive the donor's snapshot.
       long heirsLag =
@@ -69,7 +93,15 @@ final class Moves {
               .mapToLong(Moves::leastLag)
               .reduce(0, Math::max);
       long gapBytes = heirsLag == Long.MAX_VALUE ? heirsLag : heirsLag - donorsLag;
-      if (hasBeenReady(move, gapBytes <= 0, nowNanos)) {
+      boolean ready = move.ready.update(gapBytes <= 0, nowNanos) >= PROBATION_NANOS;
+      boolean recovered =
+          move.wasOverloaded
+              && likelyCheckers(donor, plan, round)
+                  .anyMatch(c -> !c.behind() && c.problem() == null);
+      if (move.donorLevel.update(recovered, nowNanos) >= RECOVERED_NANOS) {
+        LOG.log(Level.INFO, "The work on {0} keeps up again, and stays whole", donor.describe());
+        submit.accept(new Command.CallOffSplit(run.name(), share));
+      } else if (ready && !recovered) {
         LOG.log(Level.INFO, "The heirs of {0} take over", donor.describe());
         submit.accept(new Command.NarrowShare(run.name(), share));
       } else if (isHopeless(move, gapBytes, heirs, plan, round, nowNanos)) {
@@ -84,12 +116,6 @@ final class Moves {
     var move = new Move();
     move.periodNanos = nowNanos;
     return move;
-  }
-
-  private static boolean hasBeenReady(Move move, boolean ready, long nowNanos) {
-    long sinceNanos = move.readyNanos == null ? nowNanos : move.readyNanos;
-    move.readyNanos = ready ? Long.valueOf(sinceNanos) : null;
-    return ready && nowNanos - sinceNanos >= PROBATION_NANOS;
   }
 
   /** Copying a large snapshot may take many periods, and counts as progress. */
@@ -115,6 +141,11 @@ final class Moves {
   private static Stream<Checking> likelyCheckers(Job job, Plan plan, HealthRound round) {
     List<Address> likely = plan.ranking(job).stream().limit(Plans.LIKELY).toList();
     return round.checkers(job, likely).values().stream();
+  }
+
+  /** The donor's next move is needless if it catches up by itself. */
+  void splitsForOverload(Job donor) {
+    splitForOverload.add(donor);
   }
 
   boolean wasLatelyCalledOff(Job donor) {

@@ -4,13 +4,16 @@ import io.cutwatch.node.peers.Job;
 import io.cutwatch.node.peers.NodeHealth;
 import io.cutwatch.node.peers.NodeHealth.Checking;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 
 /**
  * Tells the jobs that more nodes would help from those that are behind for another reason. A split
@@ -21,8 +24,11 @@ final class Overloads {
 
   private static final long PERIOD_NANOS = Duration.ofSeconds(4).toNanos();
 
-  /** One may be a burst, a cold JVM, or a watch that was just added. */
-  private static final int BAD_PERIODS = 2;
+  /** One may be a cold JVM, or a watch that was just added, and a burst may lie in two. */
+  private static final int BAD_PERIODS = 3;
+
+  /** Between bursts any backlog falls, so the lowest points of two such spans are compared too. */
+  private static final int PERIODS_PER_SPAN = 4;
 
   /** A backlog that falls by one part in so many in a period is gone within two minutes. */
   private static final int RECOVERY_PERIODS = 30;
@@ -30,7 +36,46 @@ final class Overloads {
   /** Below this, even two shares would be under a quarter faster, and each reads the whole run. */
   private static final int LEAST_MATCHING_PERCENT = 40;
 
-  private record Trend(long sinceNanos, long backlogBytes, int badPeriods) {}
+  private record Period(long lastBytes, long leastBytes) {}
+
+  /** A job's backlog in the last periods, the latest first. */
+  private static final class Trend {
+    final List<Period> periods = new ArrayList<>();
+    long periodNanos;
+    long leastLagBytes = Long.MAX_VALUE;
+
+    /** After an outage the lag rises only because the spools empty, so they count too. */
+    void endPeriod(long lagBytes, long spooledBytes, long nowNanos) {
+      periods.add(0, new Period(lagBytes + spooledBytes, leastLagBytes + spooledBytes));
+      if (periods.size() > 2 * PERIODS_PER_SPAN) {
+        periods.remove(2 * PERIODS_PER_SPAN);
+      }
+      leastLagBytes = Long.MAX_VALUE;
+      periodNanos = nowNanos;
+    }
+
+    boolean neverFalls() {
+      return periods.size() > BAD_PERIODS
+          && IntStream.range(0, BAD_PERIODS)
+              .noneMatch(
+                  i -> hasFallen(periods.get(i + 1).lastBytes(), periods.get(i).lastBytes()));
+    }
+
+    boolean fallsOnlyBetweenBursts() {
+      return periods.size() == 2 * PERIODS_PER_SPAN && !hasFallen(lowest(1), lowest(0));
+    }
+
+    private long lowest(int span) {
+      return periods.subList(span * PERIODS_PER_SPAN, (span + 1) * PERIODS_PER_SPAN).stream()
+          .mapToLong(Period::leastBytes)
+          .min()
+          .orElseThrow();
+    }
+
+    private static boolean hasFallen(long before, long after) {
+      return after <= before - before / RECOVERY_PERIODS;
+    }
+  }
 
   private final LongSupplier spooledBytes;
   private final Map<Job, Trend> trends = new HashMap<>();
@@ -48,19 +93,15 @@ final class Overloads {
       return false;
     }
     seen.add(job);
-    Trend trend = trends.get(job);
-    if (trend == null || nowNanos - trend.sinceNanos() >= PERIOD_NANOS) {
-      // After an outage the lag rises only because the spools empty.
-      long backlogBytes = best.lagBytes() + spooledBytes.getAsLong();
-      boolean bad =
-          trend != null
-              && backlogBytes > trend.backlogBytes() - trend.backlogBytes() / RECOVERY_PERIODS
-              && best.lagBytes() > 0
-              && best.matchingPercent() >= LEAST_MATCHING_PERCENT;
-      trend = new Trend(nowNanos, backlogBytes, trend != null && bad ? trend.badPeriods() + 1 : 0);
-      trends.put(job, trend);
+    Trend trend = trends.computeIfAbsent(job, first -> new Trend());
+    trend.leastLagBytes = Math.min(trend.leastLagBytes, best.lagBytes());
+    if (trend.periods.isEmpty() || nowNanos - trend.periodNanos >= PERIOD_NANOS) {
+      if (best.lagBytes() == 0 || best.matchingPercent() < LEAST_MATCHING_PERCENT) {
+        trend.periods.clear();
+      }
+      trend.endPeriod(best.lagBytes(), spooledBytes.getAsLong(), nowNanos);
     }
-    return trend.badPeriods() >= BAD_PERIODS;
+    return trend.neverFalls() || trend.fallsOnlyBetweenBursts();
   }
 
   /** Whether all of its checkers are behind in this round. */

@@ -283,8 +283,10 @@ final class SnapshotResumption implements Resumption {
   private boolean isDue(SnapshotSchedule schedule, boolean busy, long nowNanos) {
     boolean forKeeper =
         lender.keeperWaits() && !busy && schedule.isDueForKeeper(lender.changedBytes(), nowNanos);
+    boolean tooSoon =
+        lender.keeperWaits() && schedule.isTooSoonForKeeper(lender.changedBytes(), nowNanos);
     // During a transfer no page is reused, so each snapshot would take disk for all that changed.
-    return ((forKeeper || schedule.isDue(busy, nowNanos)) && !lender.isLeased())
+    return ((forKeeper || schedule.isDue(busy, nowNanos)) && !tooSoon && !lender.isLeased())
         || lender.wantsSnapshot();
   }
 

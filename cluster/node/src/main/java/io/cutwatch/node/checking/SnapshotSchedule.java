@@ -14,6 +14,9 @@ final class SnapshotSchedule {
   /** Writing a byte and passing it to the keeper takes about a tenth of this. */
   private static final long WORK_NANOS_PER_BYTE = 100;
 
+  /** A keeper is sent about 4 MB a second at most, unless it would wait for over two periods. */
+  private static final long NANOS_PER_BYTE_SENT = 250;
+
   private long dueNanos;
   private long latestNanos;
   private long lastNanos;
@@ -40,6 +43,11 @@ final class SnapshotSchedule {
   boolean isDueForKeeper(long changedBytes, long nowNanos) {
     return workNanos >= Math.max(LEAST_WORK_NANOS, WORK_NANOS_PER_BYTE * changedBytes)
         && nowNanos - lastNanos >= LEAST_SPACING_NANOS;
+  }
+
+  /** With a keeper, this puts off the usual snapshot too, since a keeper must copy each. */
+  boolean isTooSoonForKeeper(long changedBytes, long nowNanos) {
+    return nowNanos - lastNanos < Math.min(2 * PERIOD_NANOS, NANOS_PER_BYTE_SENT * changedBytes);
   }
 
   void begun(long nowNanos) {

@@ -279,6 +279,7 @@ public final class Spreader {
               .toList();
       LOG.log(
           Level.INFO, "The work on {0} is too much, and is split: {1}", donor.describe(), racers);
+      moves.splitsForOverload(donor);
       submit(new Command.SplitShare(run.name(), share, racers));
     }
   }

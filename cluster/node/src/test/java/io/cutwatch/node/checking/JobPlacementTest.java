@@ -8,6 +8,7 @@ import io.cutwatch.ledger.Member;
 import io.cutwatch.ledger.Run;
 import io.cutwatch.model.Holdup;
 import io.cutwatch.model.Share;
+import io.cutwatch.model.Spread;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.node.peers.Job;
 import io.cutwatch.node.peers.NodeHealth;
@@ -443,7 +444,7 @@ class JobPlacementTest {
     assertThat(checkersAfter(60)).containsExactly(0, 1, 2);
     withAnotherRun.add(plan().ranking(WHOLE).get(2));
     overload((node, job) -> nowNanos);
-    pass(12);
+    pass(16);
     assertThat(run().spread().size()).isEqualTo(3);
   }
 
@@ -459,6 +460,31 @@ class JobPlacementTest {
     down.clear();
     pass(silentSeconds < 5 ? 5 : 0);
     assertThat(run().spread().cover()).isEqualTo(Share.WHOLE.split(shares));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"-2, 1", "0, 2", "1, 2"})
+  void aBacklogThatFallsBetweenBurstsIsSplitOnlyIfEachLeavesAsMuchAsTheLast(int drift, int shares) {
+    overload((node, job) -> 1_000 * (400 + drift * seconds() - 10 * (seconds() % 10)));
+    pass(70);
+
+    assertThat(run().spread().size()).isEqualTo(shares);
+  }
+
+  @Test
+  void aSplitIsCalledOffIfItsDonorCatchesUpByItself() {
+    overload((node, job) -> job.equals(WHOLE) ? nowNanos : 2 * nowNanos);
+    pass(20);
+    assertThat(run().spread().size()).isEqualTo(2);
+    behind = (node, job) -> false;
+    pass(15);
+
+    assertThat(run().spread().entries()).map(Spread.Entry::share).containsExactly(Share.WHOLE);
+    assertThat(checkersAfter(30)).containsExactly(0, 1);
+  }
+
+  private long seconds() {
+    return Duration.ofNanos(nowNanos).toSeconds();
   }
 
   private void overload(ToLongBiFunction<Address, Job> lagBytes) {

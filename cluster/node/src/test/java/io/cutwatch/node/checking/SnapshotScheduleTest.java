@@ -28,6 +28,15 @@ class SnapshotScheduleTest {
     assertThat(taken).isEqualTo(inTenMinutes);
   }
 
+  @ParameterizedTest
+  @CsvSource({"8, 2", "160, 40", "1000, 60"})
+  void aKeeperIsSentFourMegabytesASecondButWaitsAMinuteAtMost(long megabytes, long seconds) {
+    schedule.begun(0);
+
+    assertThat(schedule.isTooSoonForKeeper(megabytes * 1_000_000, seconds * SECOND - 1)).isTrue();
+    assertThat(schedule.isTooSoonForKeeper(megabytes * 1_000_000, seconds * SECOND)).isFalse();
+  }
+
   @Test
   void aBacklogPutsASnapshotOffByOnePeriodAtMost() {
     schedule.begun(0);
