@@ -14,6 +14,6 @@ Found by the tester of the clients, a model.
 - The id in the note of the rise. A detection has only the note of each process's latest start, and a trimmed hold has none.
 - A new record. The marker needs no new version of the format, and bases already keep it.
 
-**Cost.** One more call when the admin client connects. The match is a gap where the right answer is `never-held`. An owner whose admin client has never reached its cluster names none, and can still be reported.
+**Cost.** One more call when the admin client connects. The match is a gap where the right answer is `never-held`. An owner whose admin client has never reached its cluster names none, and can still be reported. That has the records of one cluster whose first answer is slow, and a gap there would cost such an owner all its true matches.
 
 **Tests.** `CaveatsTest`, and `FalseOwnersTest.ownersOfOneGroupAndTopicInTwoClustersAreAGap`, which was expected to fail.
