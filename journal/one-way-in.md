@@ -48,4 +48,37 @@ The fleet's effort fell because its bursts are now read in step. Copying each pi
 In the soak above, the racers' time in reads of the store fell from 33 and 27 s to 7.4 s each, which includes waits for a core. Their longest steps fell from 5.5 and 3.9 s to 1.5 and 1.2.
 They were still 150 MB behind, since eight cores had to carry the service, 30 shippers and six nodes, and matching took two thirds of their time.
 
+**The cliff of memory** that [pages had only moved](one-log.md#when-memory-is-short) does not show here. With 256 MiB, the whole fleet took 604 ns as a backlog, at an effort of 17.1, and read 74 MB again. Live it took 651, at 18.3.
+A pass is never aimed at more than a 256th of the checker's memory, or 128 KiB.
+
 **A span that triples** reaches a full pass in four passes and not eleven. But a restored checker's index then gets further ahead of its watches, and `AfterAnOutageTest` read 5.8 MB again. It still grows by half.
+
+## On nodes of four cores
+
+The whole fleet, with 300 shippers and `--retain 60 --warm-up 30 --seconds 70 --seed 4103`, ran on one machine of 32 cores. Each node was pinned to four, and the service and the shippers to the other eight.
+Each row is one run, read from the racers' `pace` logs. **All were stopped after 165 s, before their verdicts.** The later build also has the encoder that runs ahead, and stores that relay pages.
+
+| build | the host | behind | records that a racer read | its reads of the store | its longest step |
+| --- | --- | --- | --- | --- | --- |
+| `2463798b` | took cores away | 530 MB, and rising | 14M | 13 and 15 s | 27 and 29 s |
+| `316e5c33` | took cores away | up to 76 MB at the start; then level between bursts | 170M | 1.4 and 4.1 s | 0.5 and 0.7 s |
+| `316e5c33`, with an early `Gathering` switched off | quiet | level within 3 s of each burst | 181M | 0.8 and 1.6 s | 1.3 and 1.9 s |
+
+The second row also had that early `Gathering`, of 6 ms. In the last, 1,446 plants had been found at the end of the measured time, and one not yet. Matching took half of a racer's time, and reading and encoding a twelfth.
+
+`measuring/benchmarks/fault.py` played the standard load on that machine, three plays side by side, once each. The earlier figures are from [another machine](outages-in-step.md#measured), and partly with other options.
+
+| play | level after | earlier | the goal | what takes the time |
+| --- | --- | --- | --- | --- |
+| `host-late 30` | 6.1 s | 7.6 to 10.3 | 5 | The index has it all after 2 s. The watches then walk through the outage |
+| `hosts-late 60` | 8.7 s | 7.6 to 8.9 | | One pass, at 13 to 15M records a second |
+| `cluster-late 60`, with a retention | 14.6 s | 12.3 to 15.0 | 10 | About 4 s to start, and then one pass at 13 to 17M, which includes the age of the snapshot |
+
+**So both goals are still missed.** That pass goes at nine times the live rate, and no faster for being near its end.
+
+## Gathering a tick
+
+A step has a cost for each process and watch. A replay of the fleet took 750 ns a message with one step a tick, 930 with four, and 1,640 with a hundred. So the first racer should wait for the rest of a tick.
+
+On the standard load with 60 shippers on one machine, that gained nothing, presumably since their pages come together anyway. Waits of 0, 6 and 12 ms took 1.90 cores each, and the median delay rose from 55 to 59 and 65 ms.
+So `Gathering` waits only from about 125 hosts up: until the pages pause for 3 ms, and for 15 ms at most.

@@ -27,8 +27,8 @@ final class Stream {
   }
 
   /**
-   * A mirror that misses a page must read each of its histories from another node, which takes so
-   * long in a large run that it never catches up. So pages outlast a mirror's stall of this length.
+   * A mirror that misses a page hears of its bytes only a second later, and must then fetch them.
+   * So pages outlast a mirror's stall of this length.
    */
   static final long MIRROR_PATIENCE_MILLIS = 5_000;
 

@@ -4,10 +4,10 @@ import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides when a checker is given what its inbox holds. The first racer gets it at once. Any other
- * gets it in long rounds, which cost a third less, and only after a lag. By then it finds the
- * first's detections committed, so it neither proves nor sends them. A failure of the first adds at
- * most a round and a lag to the delay.
+ * Decides when a checker is given what its inbox holds. The first racer gets it at once, or after a
+ * {@link Gathering}. Any other gets it in long rounds, which cost a third less, and only after a
+ * lag. By then it finds the first's detections committed, so it neither proves nor sends them. A
+ * failure of the first adds at most a round and a lag to the delay.
  */
 final class Feed {
   private static final long ROUND_NANOS = Duration.ofMillis(60).toNanos();
@@ -20,19 +20,28 @@ final class Feed {
 
   private final Inbox inbox;
   private final Runnable wake;
+  private final Gathering gathering;
 
   /** While true, the next round will take the inbox, so history need wake nobody. */
   private volatile boolean roundIsDue;
 
+  private boolean isGathering;
   private Inbox.@Nullable Batch held;
   private long inputNanos;
   private long newsNanos;
   private long openedNanos;
   private long newsCount;
 
-  Feed(Inbox inbox, Runnable wake) {
+  Feed(Inbox inbox, Runnable wake, long nowNanos) {
+    gathering = new Gathering(nowNanos);
     this.inbox = inbox;
     this.wake = wake;
+  }
+
+  /** As {@link #historyCame}, for a page. */
+  void pageCame(long nowNanos) {
+    gathering.pageCame(nowNanos);
+    historyCame();
   }
 
   /** Any thread calls this, after it has put history into the inbox. */
@@ -47,10 +56,13 @@ final class Feed {
       session.take(held);
       held = null;
     }
-    if (trail && roundIsDue && quietNanos(nowNanos) < ROUND_NANOS) {
+    isGathering = !trail && gathering.leftNanos(nowNanos) > 0;
+    if (isGathering || (trail && roundIsDue && quietNanos(nowNanos) < ROUND_NANOS)) {
+      roundIsDue = true;
       return;
     }
     roundIsDue = false;
+    gathering.taken();
     Inbox.Batch batch = inbox.take();
     held = trail ? batch : null;
     roundIsDue = held != null;
@@ -68,6 +80,9 @@ final class Feed {
 
   /** How long a checker with nothing to do may wait, unless it is woken. */
   long waitNanos(long nowNanos) {
+    if (isGathering) {
+      return gathering.leftNanos(nowNanos);
+    }
     long quietNanos = quietNanos(nowNanos);
     return roundIsDue
         ? Math.max(0, (held != null ? LAG_NANOS : ROUND_NANOS) - quietNanos)

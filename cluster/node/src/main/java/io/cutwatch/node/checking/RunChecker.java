@@ -123,7 +123,7 @@ final class RunChecker implements Agent {
     stopwatch = new Stopwatch(context.scheduler()::wallMicros);
     pace = new PaceMeter(job, context.scheduler()::nanoTime);
     progress = new ProgressRequests(context.scheduler()::nanoTime);
-    feed = new Feed(inbox, wake);
+    feed = new Feed(inbox, wake, context.scheduler().nanoTime());
     resumption = context.saved().of(job, wake);
     memory = context.memory().newGrant(wake);
     turns = new MemoryTurns(memory);
@@ -140,7 +140,7 @@ final class RunChecker implements Agent {
     long nowMicros = context.scheduler().wallMicros();
     inbox.offer(
         new Inbox.Arrival(page, new Inbox.PageTimes(shippedMicros, receivedMicros, nowMicros)));
-    feed.historyCame();
+    feed.pageCame(context.scheduler().nanoTime());
   }
 
   void historyGrew(long history, long length, long aliveMicros) {
