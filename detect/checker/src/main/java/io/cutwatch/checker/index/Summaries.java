@@ -7,6 +7,7 @@ import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
 import io.cutwatch.checker.scratch.Scratch;
 import io.cutwatch.checker.scratch.Scratch.Arena;
+import java.util.Arrays;
 import java.util.function.LongConsumer;
 
 /**
@@ -73,11 +74,13 @@ public final class Summaries {
 
   /** Copies any new peers to the scratch, so that a snapshot need not hold them. */
   void savePeers() {
-    synchronized (scratch) {
-      Lists peers = lists(1);
-      for (; savedPeerCount < declared.peerCount(); savedPeerCount++) {
-        savedPeers = savedPeers == NULL ? peers.create() : savedPeers;
-        peers.append(savedPeers, declared.peerWord(savedPeerCount));
+    long[] added = new long[declared.peerCount() - savedPeerCount];
+    if (added.length > 0) {
+      Arrays.setAll(added, peer -> declared.peerWord(savedPeerCount + peer));
+      synchronized (scratch) {
+        savedPeers = savedPeers == NULL ? lists(1).create() : savedPeers;
+        lists(1).appendAll(savedPeers, added, added.length);
+        savedPeerCount += added.length;
       }
     }
   }
