@@ -34,7 +34,7 @@ A page is about 3,000 words of one task's part of a pass. `Page` and the classes
 | Can it be sent or stored? | It has only offsets within itself, and `PageEncoderTest` reads each from a copy. Its numbers for processes and flags are still those of one checker |
 | What does a matcher hold? | The places of the runs that it follows, a word for up to 255 changes. One that names processes or keys gets a word for each change |
 | Who reads old history? | The same encoder, from a block's start. A block is a page with its own two lists |
-| What stays outside? | Where blocks start, and summaries, which go to scratch. A timeline also still reads its progress, peers and counts of changes from the encoder's tables |
+| What stays outside? | At first, where blocks start, summaries, progress, peers and counts of changes. All but the peers [are now in the pages](no-barrier.md) |
 
 ## What it gained
 
@@ -118,12 +118,10 @@ The lists' cost is for each row, so it falls with a longer tick: on the standard
 
 ## What is left
 
-- **Pages on disk do not serve old history yet**, so `Revisit`, `Rereading`, `RereadTask` and `Walk` remain. Encoding again is 70 to 75 of the 467 to 516 that a late watch costs on `queued`, so a disk could save
+- **Pages on disk do not serve old history yet**, so a walk encodes it again. Encoding again is 70 to 75 of the 467 to 516 that a late watch costs on `queued`, so a disk could save
   a seventh at most. Every run would pay for writing its pages, and a checker that starts from a snapshot would have none. `Revisit` and `Walk` keep walkers beside the hearers and landmarks of their time, which pages do not have.
   They can go once each shard is a cursor that transposes its own window.
 - **A matcher still sorts its ready changes by time.** A page's list has each process's changes in order, but a key's holders are on many hosts, and which of them are ready changes with each step.
-- **`PiecesByTimeline` stays.** It gives a history one row in a pass, and has a band's peers looked up together.
-- **Before the encoder can run ahead or on a store,** timelines must take their progress from the pages, summaries and block starts must be in them, and the ledger must give the numbers.
-  Frames are used again when they are the oldest, so shards with no barrier will have to say which they still read.
+- **The encoder now [runs ahead](no-barrier.md),** but not yet on a store.
 - **Ten million processes** fit the pages, but not the 17 bits of a `PackedPoint`. Numbers must be used again after a trim.
 - **Most of the checker's time is in the shards,** where it waits for one load after another. Asking a batch's questions together is the next gain.
