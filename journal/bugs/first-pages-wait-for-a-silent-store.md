@@ -11,3 +11,6 @@ to another store only after a second. And the next turn could fall on the same s
 **Cost.** One repeat of each while commits take over 0.3 s.
 
 **Test.** `OneBadNodeTest`, whose hosts now have clocks.
+
+**Open.** `SilentHoldersTest` still runs without clocks. They shift its random draws, and in one world with full disks the last bytes then took over its limit of a second.
+That host's clock had been reported 1.5 s before the fault, so the cause seems to lie in the turn to stand-ins. It was not traced.
