@@ -59,6 +59,8 @@ public final class Proof {
   /** Whether the past of a start may have lacked history when the clocks were begun. */
   private boolean begunEarly;
 
+  private boolean awaitedReading;
+
   /** Null if the effort ran out while it numbered the heads. That work is kept for the next try. */
   public static @Nullable Proof begin(
       Shard shard, List<? extends Intervals> heads, Outages outages) {
@@ -135,27 +137,44 @@ public final class Proof {
     return cut;
   }
 
-  /** Works out clocks ahead of {@link #cut}, and returns whether the effort ran out first. */
+  /** Works out clocks ahead of {@link #cut}, and returns whether it needs another turn. */
   public boolean prepare() {
-    while (hasClocksLeft()) {
-      addClocks();
-      redoNeedlessBounds();
-      if (effort.exhausted()) {
-        return hasClocksLeft();
+    do {
+      while (hasClocksLeft()) {
+        addClocks();
+        if (effort.exhausted() && hasClocksLeft()) {
+          return true;
+        }
       }
-    }
+      if (!begunEarly || cut.stream().noneMatch(CutEntry::clockIsBound)) {
+        return false;
+      }
+      if (isWide() && hasPastAtHand()) {
+        awaitedReading = true;
+        return true;
+      }
+    } while (redoesBounds());
     return false;
   }
 
+  /** Whether some unread bytes may be in the past of a start. Passes soon get beyond that time. */
+  private boolean hasPastAtHand() {
+    long latest = members.stream().mapToLong(CutMember::start).max().orElse(0);
+    effort.spend(run.all().size());
+    return run.all().stream()
+        .anyMatch(each -> each.readProgress().unreadBytes() > 0 && each.known() < latest);
+  }
+
   /** The history for want of which a clock is a bound may have come between two turns. */
-  private void redoNeedlessBounds() {
-    if (begunEarly && !hasClocksLeft() && hasWholePast()) {
-      begunEarly = false;
-      if (cut.stream().anyMatch(CutEntry::clockIsBound)) {
-        cut.clear();
-        sweep = sweep == null ? null : startSweep();
-      }
+  private boolean redoesBounds() {
+    if (!awaitedReading && !hasWholePast()) {
+      return false;
     }
+    awaitedReading = false;
+    begunEarly = !hasWholePast();
+    cut.clear();
+    sweep = sweep == null ? null : startSweep();
+    return true;
   }
 
   /**
