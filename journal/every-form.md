@@ -3,8 +3,8 @@
 ## The problem
 
 Eight watches had been mended one at a time, each after a tester, a model, had found it far behind. No other form of the manual had been timed.
-So `measuring/benchmarks/forms` got a correct program for each recipe and form, and plays it through one checker in eight shapes:
-60 processes; ten times the processes, the keys or the age; and 600 processes with three hot keys, no chatter, a lag of 0.5 s between two regions, or pages of 2 s.
+So `measuring/benchmarks/forms` got a correct program for each recipe and form, and plays it through one checker in nine shapes:
+60 processes; ten times the processes, the keys or the age; and 600 processes with three hot keys, no chatter, a lag of 0.5 s between two regions, pages of 2 s, or five restarts a second.
 
 Most forms cost 30 to 150 of effort a change in every shape. Eleven did not, and all but one of those go through a sweep, or build all parts of an `ALL NOT`.
 Counted effort for each change, with 2,000 operations a second and 100 other messages a second from each process. A play was given up after 3 s of CPU.
@@ -34,8 +34,14 @@ Each row above is mended by one of these alone, so the table also gives each cha
 4. **Holds that are over their count for good,** as readers are, while another term rules the match out. Linking them into chains was all in vain, and each no is a long search. At twice the count, such a key's cover stops.
 5. **`ALL NOT` beside a second variable.** `Owners` filed an instance under its key alone. It now files each under the key and its other terms, and a change visits all of its key.
 
-The end of a run was a sixth. Each death was proposed for every key, and a sweep did not know that a dead process's raised flag has a deadline: 1,000 keys on 60 processes took over 2 s.
-A death now proposes only the keys that it had raised.
+## Deaths and restarts
+
+These were the next worst, once the shape with restarts was added. Under `AT MOST`, each was proposed for every key, and a holder with any later restart was no use as a witness, even in a backlog.
+With 600 processes and five restarts a second, `committed[$t]@$a AND AT MOST 1 prepared[$t]@*` was given up after 2.2 s of the run, and the same count of copies under `FOR` after 0.4 s. They now cost 119 and 224 a change.
+
+- A death proposes only the keys that it had raised. So does a restart, unless `WITHIN`, `WHILE ALIVE`, `since`, a gap or a dying gauge can tell its other intervals from those before them.
+- A holder is a witness until its restart has been taken, which is then a newcomer of its own.
+- At a run's end, all workers exit with their keys, and each key needed a sweep of about 15 ms. A sleeper is now refuted once a named process's flag has ended too soon for it.
 
 ## One sweep
 
@@ -56,5 +62,6 @@ A comparison as a mere filter on a count's candidates was not built. A selection
 ## What is left
 
 - A newcomer that has not heard of the barrier of a negated count looks at every process. Across a lag of 0.5 s, a change costs about 17,000.
-- A restart still proposes every key of a count with `NOT` or `AT MOST`.
+- Under `WITHIN`, `WHILE ALIVE` or `since`, a restart still proposes every key of a count with `NOT` or `AT MOST`. A holder that has a namesake is no witness.
+- A proof across a lag scans all that both regions received since the last such proof. Stopping its forward side once the cone had borrowed a scan took the longest from 2.0 to 1.7 million of effort, with the same CPU time, and was dropped.
 - A deadlock's waiter asks about each holder of its row of which it has not heard, and among more processes news takes longer.

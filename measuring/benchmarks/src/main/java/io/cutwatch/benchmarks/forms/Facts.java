@@ -89,13 +89,14 @@ final class Facts {
 
   /** A coordinator commits once two of three participants have prepared. One in ten aborts. */
   static void commits(Service service) {
+    List<Node> servers = service.steadyApps();
     service.repeat(
         service.size.rate() / 2.0,
         () -> {
           long id = service.newKey();
           List<Node> parties = new ArrayList<>();
           while (parties.size() < 4) {
-            parties.add(service.anyBut(parties, service.apps));
+            parties.add(service.anyBut(parties, servers));
           }
           Node coordinator = parties.remove(0);
           if (service.random.nextInt(10) == 0) {

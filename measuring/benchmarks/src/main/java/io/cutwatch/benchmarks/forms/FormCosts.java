@@ -7,11 +7,13 @@ import java.util.Locale;
 /**
  * Prints what matching costs for each change, as counted effort and nanoseconds of CPU, and fails
  * on a wrong verdict. Arguments: patterns for the names of the {@link Forms} and of the {@link
- * Shape}s, and optionally the rate and each process's chatter.
+ * Shape}s, and optionally the rate, each process's chatter and the seconds to measure.
  */
 public final class FormCosts {
-  /** A play is given up after so much CPU time for each unit of its rate. */
-  private static final long MOST_NANOS = 1_500_000;
+  /**
+   * A play is given up after so much CPU time for each unit of its rate and millisecond measured.
+   */
+  private static final long MOST_NANOS = 750;
 
   private FormCosts() {}
 
@@ -20,6 +22,7 @@ public final class FormCosts {
         args.length > 2
             ? Size.SMALL.withRate(Integer.parseInt(args[2])).withChatter(Integer.parseInt(args[3]))
             : Size.SMALL;
+    long millis = args.length > 2 ? 1_000 * Long.parseLong(args[4]) : 2_000;
     List<Shape> shapes =
         Arrays.stream(Shape.values()).filter(shape -> nameOf(shape).matches(args[1])).toList();
     System.out.printf("%-18s", "effort / ns");
@@ -27,7 +30,7 @@ public final class FormCosts {
     for (Form form : Forms.ALL) {
       if (form.name().matches(args[0])) {
         System.out.printf("%n%-18s", form.name());
-        shapes.forEach(shape -> System.out.printf(" %13s", measure(form, shape, small)));
+        shapes.forEach(shape -> System.out.printf(" %13s", measure(form, shape, small, millis)));
       }
     }
     System.out.println();
@@ -37,11 +40,11 @@ public final class FormCosts {
     return shape.name().toLowerCase(Locale.ROOT);
   }
 
-  private static String measure(Form form, Shape shape, Size small) {
+  private static String measure(Form form, Shape shape, Size small, long millis) {
     Play play = form.start(shape.of(small));
-    play.mostNanos = MOST_NANOS * small.rate();
+    play.mostNanos = MOST_NANOS * small.rate() * millis;
     try {
-      Play.Cost cost = shape.measure(play, 2_000);
+      Play.Cost cost = shape.measure(play, millis);
       if (!play.finish() || !play.detections.isEmpty()) {
         throw new AssertionError(
             "%s found %s, and ended with %s"

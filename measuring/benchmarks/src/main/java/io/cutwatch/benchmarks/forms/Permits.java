@@ -72,8 +72,14 @@ final class Permits {
   /** Once all are up, a driver has so many of them down at a time. */
   static void maintenance(Service service, int permits) {
     Node driver = service.start("driver");
+    boolean[] restartIsDue = {false};
+    service.restartOne = () -> restartIsDue[0] = true;
     Use use =
         (client, millis, release) -> {
+          if (restartIsDue[0]) {
+            restartIsDue[0] = false;
+            client.restart();
+          }
           client.set("up", false);
           service.after(millis, () -> both(() -> client.set("up", true), release));
         };

@@ -35,6 +35,19 @@ final class Placements {
           }
           assign.accept(key);
         });
+    service.restartOne =
+        () -> {
+          Node worker = service.anyOf(service.apps);
+          worker.restart();
+          for (int key : IntStream.range(0, owners.length).toArray()) {
+            if (owners[key] == worker) {
+              owners[key] = null;
+              worker.send(driver, () -> assign.accept(key));
+            } else if (standbys[key] == worker) {
+              service.after(100, () -> worker.set("owns", key, true));
+            }
+          }
+        };
     service.repeat(
         () -> {
           int key = service.anyKey();
@@ -50,13 +63,14 @@ final class Placements {
   /** A driver has a new copy made before it has an old one dropped. */
   static void replicas(Service service, int copies) {
     Node driver = service.start("driver");
+    List<Node> workers = service.steadyApps();
     var movable = new TreeMap<Integer, List<Node>>();
     forEachKey(
         service,
         key -> {
           List<Node> holders = new ArrayList<>();
           while (holders.size() < copies) {
-            holders.add(service.anyBut(holders, service.apps));
+            holders.add(service.anyBut(holders, workers));
           }
           driver.callAll(
               holders,
@@ -68,7 +82,7 @@ final class Placements {
           int key = service.anyKey();
           List<Node> holders = movable.remove(key);
           if (holders != null) {
-            Node next = service.anyBut(holders, service.apps);
+            Node next = service.anyBut(holders, workers);
             Node last = holders.set(service.random.nextInt(copies), next);
             Runnable drop = () -> last.set("owns", key, false);
             driver.call(
@@ -88,6 +102,7 @@ final class Placements {
   /** Workers mostly wait. But one always works, and wakes another before it waits too. */
   static void relay(Service service) {
     List<Node> working = new ArrayList<>(service.apps.subList(0, 1));
+    service.restartOne = () -> service.anyBut(working, service.apps).restart();
     service.apps.forEach(worker -> worker.set("waiting", !working.contains(worker)));
     service.repeat(
         () -> {

@@ -19,6 +19,9 @@ import java.util.List;
 final class Play implements Findings, TaskRunner {
   private static final long MEMORY_BYTES = 256 << 20;
 
+  /** A shipper sees its processes alive so often. */
+  private static final long SIGHTING_MICROS = 100_000;
+
   /** What matching took for each change, in counted effort and in the thread's CPU time. */
   record Cost(double effort, double nanos) {}
 
@@ -108,7 +111,7 @@ final class Play implements Findings, TaskRunner {
       page.histories()[i] = node.history.id();
       page.offsets()[i] = shipped[i];
       page.starts()[i] = at;
-      page.aliveMicros()[i] = service.micros();
+      page.aliveMicros()[i] = service.micros() - service.micros() % SIGHTING_MICROS;
       node.history.read(shipped[i], page.bytes(), at, lengths[i]);
       shipped[i] += lengths[i];
     }

@@ -35,6 +35,9 @@ final class Service {
   /** How many flags and gauges it has set. */
   long changes;
 
+  /** Picks a process that the program can do without for a moment, and restarts it. */
+  Runnable restartOne;
+
   private final Map<Long, List<Runnable>> agenda = new HashMap<>();
   private long tick;
   private long lastKey = 1_000_000_000;
@@ -56,6 +59,11 @@ final class Service {
     Probe probe() {
       history.setWall(micros());
       return history.probe();
+    }
+
+    void restart() {
+      history.setWall(micros());
+      history.restart();
     }
 
     void set(String flag, boolean up) {
@@ -141,6 +149,10 @@ final class Service {
     near = lags ? apps.subList(0, apps.size() / 3) : apps;
     far = lags ? apps.subList(apps.size() / 3, apps.size()) : apps;
     far.forEach(each -> each.isFar = lags);
+    restartOne = () -> anyOf(apps).restart();
+    if (size.restarts() > 0) {
+      repeat(size.restarts(), () -> restartOne.run());
+    }
     repeat(
         (double) size.chatter() * apps.size(),
         () -> {
@@ -162,6 +174,12 @@ final class Service {
         action.run();
       }
     };
+  }
+
+  /** The processes that never restart. From now on only the last one does. */
+  List<Node> steadyApps() {
+    restartOne = apps.get(apps.size() - 1)::restart;
+    return apps.subList(0, apps.size() - 1);
   }
 
   Node start(String name) {

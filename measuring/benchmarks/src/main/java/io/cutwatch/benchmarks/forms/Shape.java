@@ -11,7 +11,8 @@ enum Shape {
   /** Only the program's own messages spread news. */
   QUIET,
   LAG,
-  BACKLOG;
+  BACKLOG,
+  RESTARTS;
 
   Size of(Size small) {
     Size wide = small.withProcesses(10 * small.processes());
@@ -22,6 +23,7 @@ enum Shape {
       case HOT -> wide.withKeys(3);
       case QUIET -> wide.withChatter(0);
       case LAG -> wide.withLag(500);
+      case RESTARTS -> wide.withRestarts(5);
       case BACKLOG -> wide.withPages(2_000);
     };
   }

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * For a correct program, a change costs about the same at ten times the processes, keys or age. A
@@ -34,6 +35,14 @@ class EveryFormEffortTest {
         .isLessThan(GROWTH.getOrDefault(name, 1.5) * small + LONGER_SEARCHES);
     assertThat(effort(form, Shape.KEYS)).isLessThan(1.5 * small + COLD_KEYS);
     assertThat(effort(form, Shape.AGE)).isLessThan(1.5 * small + COLD_KEYS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"one-copy", "one-copy-for", "quorum", "three-down", "some-backed-up"})
+  void restartsCostACountLittle(String name) {
+    Form form = Form.named(name);
+
+    assertThat(effort(form, Shape.RESTARTS)).isLessThan(1.5 * effort(form, Shape.PROCESSES));
   }
 
   private static double effort(Form form, Shape shape) {

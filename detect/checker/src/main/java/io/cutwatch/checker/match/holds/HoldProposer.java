@@ -10,6 +10,7 @@ import io.cutwatch.checker.match.elimination.KeptInterval;
 import io.cutwatch.checker.match.elimination.Share;
 import io.cutwatch.checker.match.elimination.SweepPosition;
 import io.cutwatch.checker.match.elimination.WatchContext;
+import io.cutwatch.checker.match.keys.Newcomer;
 import io.cutwatch.checker.match.pattern.Atom;
 import io.cutwatch.checker.match.pattern.Binding;
 import io.cutwatch.checker.match.pattern.Instance;
@@ -43,6 +44,7 @@ public final class HoldProposer {
   private final WatchContext watch;
   private final Pattern pattern;
   private final Share share;
+  private final Newcomer newcomer;
   private final List<HoldTable> tables = new ArrayList<>();
   private final List<Interest> interests = new ArrayList<>();
   private final HoldTable lead;
@@ -64,6 +66,7 @@ public final class HoldProposer {
     watch = context.watch();
     pattern = context.pattern();
     share = new Share(watch, pattern);
+    newcomer = context.index().newcomer();
     ordersKeys =
         IntStream.range(0, pattern.variables().size()).anyMatch(pattern.constraints()::isOrdered);
     Map<Integer, Lanes> byQuota = new HashMap<>();
@@ -215,12 +218,15 @@ public final class HoldProposer {
     if (binding == null) {
       return true;
     }
+    if (starter != null) {
+      newcomer.arrive(starter, start.time());
+    }
     var instance = new Instance(pattern, binding);
     return !share.owns(instance, binding)
         || (lead.crowdOf(Key.of(Objects.requireNonNull(binding.keyOf(lead.atom)))) != NULL
             && (starter == null
                 ? decider.propose(instance, binding, start)
-                : decider.propose(instance, binding, starter, start.time(), isCounted)));
+                : decider.propose(instance, binding, isCounted)));
   }
 
   private @Nullable Binding bind(Atom atom, String key) {

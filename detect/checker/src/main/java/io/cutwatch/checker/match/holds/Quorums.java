@@ -1,6 +1,5 @@
 package io.cutwatch.checker.match.holds;
 
-import io.cutwatch.checker.index.Breaks;
 import io.cutwatch.checker.index.Interest;
 import io.cutwatch.checker.index.Key;
 import io.cutwatch.checker.index.PackedPoint;
@@ -8,6 +7,7 @@ import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.match.changes.Change;
 import io.cutwatch.checker.match.elimination.WatchContext;
+import io.cutwatch.checker.match.keys.KeyIndex;
 import io.cutwatch.checker.match.keys.Newcomer;
 import io.cutwatch.checker.match.pattern.Atom;
 import io.cutwatch.checker.match.pattern.Binding;
@@ -47,6 +47,7 @@ public final class Quorums implements QuotaDecider.Refutation {
   private final HashIndex byKey;
   private final KeyRows row;
   private final Prefetch prefetch;
+  private final KeyIndex index;
   private final Newcomer newcomer;
 
   // The latest fall, and the rise that it ended if the row had that.
@@ -69,7 +70,8 @@ public final class Quorums implements QuotaDecider.Refutation {
     byKey = new HashIndex(scratch);
     row = new KeyRows(scratch, byKey);
     prefetch = new Prefetch(scratch);
-    newcomer = context.index().newcomer();
+    index = context.index();
+    newcomer = index.newcomer();
   }
 
   /** One for each such term that alone has its flag negated. */
@@ -109,6 +111,9 @@ public final class Quorums implements QuotaDecider.Refutation {
       if (row.timeline(holder) == change.timeline()) {
         rise = row.get(holder, KeyRows.START);
         inherited = row.get(holder, RELIEVED);
+        row.removeTail(holder);
+      } else if (row.tails() == MAX_HOLDERS
+          && !lastsUntilItsFall(run.numbered(row.timeline(holder)), row.startTime(holder))) {
         row.removeTail(holder);
       }
     }
@@ -208,10 +213,14 @@ public final class Quorums implements QuotaDecider.Refutation {
         && IntStream.range(0, row.tails()).noneMatch(holder -> row.timeline(holder) == timeline);
   }
 
-  /** The flag is also down on a namesake, after a restart, and perhaps after a death. */
+  /**
+   * The flag is also down on a namesake, after a restart, and perhaps after a death. One that has
+   * yet to be taken is a newcomer of its own.
+   */
   private boolean lastsUntilItsFall(Timeline process, long rise) {
-    return process.breaks().nextSplit(rise) == Breaks.NEVER
-        && !(watch.limits().seesDeaths() && process.hasEnded())
+    long through = index.through(process);
+    return process.breaks().nextSplit(rise) > through
+        && !(watch.limits().seesDeaths() && process.hasEnded() && through == process.known())
         && run.named(process.process()).size() == 1;
   }
 

@@ -16,6 +16,7 @@ import io.cutwatch.checker.match.keys.KeyIndex;
 import io.cutwatch.checker.match.keys.Newcomer;
 import io.cutwatch.checker.match.keys.SeekableIntervals;
 import io.cutwatch.checker.match.keys.TrackedIntervals;
+import io.cutwatch.checker.match.pattern.Atom;
 import io.cutwatch.checker.match.pattern.Instance;
 import io.cutwatch.checker.match.pattern.Literal;
 import io.cutwatch.checker.match.results.Gaps;
@@ -289,9 +290,11 @@ public final class CandidateSources {
   long leastWallFrom(SweepPosition moment) {
     // What begins with a life may count from before that.
     boolean mayGoBack =
-        parties.stream()
-            .anyMatch(
-                p -> p.process.wallAt(p.process.breaks().lastSplit(p.through)) >= moment.wall());
+        context.pattern().allAtoms().anyMatch(Atom::negated)
+            && parties.stream()
+                .anyMatch(
+                    p ->
+                        p.process.wallAt(p.process.breaks().lastSplit(p.through)) >= moment.wall());
     return mayGoBack ? NO_WALL : moment.wall();
   }
 

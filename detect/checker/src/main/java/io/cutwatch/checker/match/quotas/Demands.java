@@ -24,7 +24,7 @@ final class Demands {
   private final Map<Integer, Lanes> holds;
   private final boolean findsOutages;
   private final Map<Glob, List<Timeline>> members = new HashMap<>();
-  private final Map<Glob, List<Timeline>> onRoster = new HashMap<>();
+  private final Map<Glob, Demand> onRoster = new HashMap<>();
   private int processesSeen;
   private @Nullable Instance latest;
   private List<Demand> ofLatest = List.of();
@@ -80,15 +80,11 @@ final class Demands {
                 holds.get(instance.quotas().indexOf(quota)),
                 findsOutages && quota.value().negated()));
       } else if (quota.processes() instanceof AllBut most) {
-        List<String> names = run.namedBy(most.glob());
-        List<Timeline> processes =
-            onRoster.computeIfAbsent(
-                most.glob(),
-                first -> names.stream().flatMap(name -> run.named(name).stream()).toList());
+        Demand all = onRoster.computeIfAbsent(most.glob(), this::allNamedBy);
         demands.add(
             new Demand(
-                names.size() - most.count(),
-                processes,
+                all.count() - most.count(),
+                all.processes(),
                 List.of(quota.value()),
                 most.glob(),
                 null,
@@ -102,6 +98,12 @@ final class Demands {
         (name, values) -> demands.add(new Demand(1, List.copyOf(run.named(name)), values)));
     demands.sort(Comparator.comparingInt(Demand::count));
     return demands;
+  }
+
+  private Demand allNamedBy(Glob glob) {
+    List<String> names = run.namedBy(glob);
+    return new Demand(
+        names.size(), names.stream().flatMap(name -> run.named(name).stream()).toList(), List.of());
   }
 
   private List<Timeline> membersOf(Glob glob) {

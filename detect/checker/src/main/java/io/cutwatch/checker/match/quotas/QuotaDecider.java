@@ -1,6 +1,7 @@
 package io.cutwatch.checker.match.quotas;
 
-import io.cutwatch.checker.index.Timeline;
+import static io.cutwatch.history.HistoryFormat.NO_WALL;
+
 import io.cutwatch.checker.match.changes.Change;
 import io.cutwatch.checker.match.elimination.SweepPosition;
 import io.cutwatch.checker.match.keys.Newcomer;
@@ -38,19 +39,17 @@ public final class QuotaDecider extends SweepDecider {
 
   @Override
   public boolean propose(Instance instance, Binding binding) {
-    Newcomer newcomer = context.index().newcomer();
-    return propose(instance, binding, newcomer.process(), newcomer.start(), false);
+    return propose(instance, binding, false);
   }
 
-  /** The same for any start, which becomes the index's newcomer. */
-  public boolean propose(
-      Instance instance, Binding binding, Timeline starter, long time, boolean areHoldsCounted) {
-    context.index().newcomer().arrive(starter, time);
+  /** The same, where the newcomer may be a hold that has been counted with the others. */
+  public boolean propose(Instance instance, Binding binding, boolean areHoldsCounted) {
+    Newcomer newcomer = context.index().newcomer();
     return propose(
         instance,
         binding,
-        SweepPosition.inCount(starter, time),
-        starter,
+        SweepPosition.inCount(newcomer.process(), newcomer.start()),
+        newcomer.process(),
         () -> suppliers.areTooFew(demands.of(instance), areHoldsCounted));
   }
 
@@ -65,8 +64,9 @@ public final class QuotaDecider extends SweepDecider {
   }
 
   @Override
-  boolean refutes(Binding binding, long leastWall, boolean butTheNewcomer) {
-    return refutations.stream().anyMatch(each -> each.refutes(binding, leastWall, butTheNewcomer));
+  boolean refutes(Instance instance, Binding binding, long leastWall, boolean butTheNewcomer) {
+    return (leastWall != NO_WALL && suppliers.endedTooSoon(demands.of(instance), leastWall))
+        || refutations.stream().anyMatch(each -> each.refutes(binding, leastWall, butTheNewcomer));
   }
 
   @Override

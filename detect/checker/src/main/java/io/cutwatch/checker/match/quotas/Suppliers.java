@@ -2,6 +2,7 @@ package io.cutwatch.checker.match.quotas;
 
 import io.cutwatch.checker.index.Effort;
 import io.cutwatch.checker.index.RunIndex;
+import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.match.changes.Change;
 import io.cutwatch.checker.match.keys.KeyIndex;
 import io.cutwatch.checker.match.keys.Newcomer;
@@ -94,6 +95,24 @@ public final class Suppliers {
     return index.countRivals(
             value.flag(), value.key(), holder -> among.matches(holder.process()), demand.count())
         < demand.count();
+  }
+
+  /**
+   * Whether a named process has a flag that all starts from this wall time on come too late for.
+   */
+  boolean endedTooSoon(List<Demand> demands, long leastWall) {
+    return demands.stream()
+        .limit(FEW_DEMANDS)
+        .filter(demand -> demand.among() == null && !demand.values().get(0).negated())
+        .anyMatch(
+            demand ->
+                demand.processes().stream()
+                    .noneMatch(process -> lastsUntil(process, demand.values().get(0), leastWall)));
+  }
+
+  private boolean lastsUntil(Timeline process, FlagValue raised, long startWall) {
+    tools.member.arrive(process, 0, startWall);
+    return tools.member.mayOverlap(index.track(process, raised.flag(), raised.key()));
   }
 
   /** False only if the local part has no interval that may overlap the newcomer. */

@@ -4,29 +4,21 @@ import static io.cutwatch.checker.scratch.Scratch.NULL;
 import static io.cutwatch.history.HistoryFormat.NO_WALL;
 import static java.util.Objects.requireNonNull;
 
-import io.cutwatch.checker.index.Effort;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.match.elimination.Elimination;
 import io.cutwatch.checker.match.elimination.Reading;
-import io.cutwatch.checker.match.elimination.Share;
 import io.cutwatch.checker.match.elimination.SweepPosition;
-import io.cutwatch.checker.match.elimination.WatchContext;
 import io.cutwatch.checker.match.keys.SeekableIntervals;
 import io.cutwatch.checker.match.keys.TrackedIntervals;
 import io.cutwatch.checker.match.pattern.Binding;
 import io.cutwatch.checker.match.pattern.Instance;
 import io.cutwatch.checker.match.pattern.Literal;
-import io.cutwatch.checker.match.pattern.Pattern;
 import io.cutwatch.checker.match.retention.CommonPast;
 import io.cutwatch.checker.match.retention.TrimBounds;
-import io.cutwatch.checker.match.variables.Decisions;
 import io.cutwatch.checker.match.variables.Join;
 import io.cutwatch.checker.match.variables.Outset;
-import io.cutwatch.checker.match.variables.PendingInstances;
-import io.cutwatch.checker.match.variables.RetryQueues;
-import io.cutwatch.checker.scratch.Loader;
-import io.cutwatch.checker.scratch.Saver;
+import io.cutwatch.checker.match.variables.QueuedDecisions;
 import io.cutwatch.model.Clocks.Distance;
 import java.util.Collections;
 import java.util.Comparator;
@@ -43,8 +35,7 @@ import org.jspecify.annotations.Nullable;
  * Decides instances by a {@link Sweep} each. Every start that could complete a match proposes its
  * instance, so a pending instance need only say where the next sweep begins.
  */
-public abstract class SweepDecider implements Decisions {
-  private static final int INSTANCE_EFFORT = 40;
+public abstract class SweepDecider extends QueuedDecisions {
 
   // The words of an entry. The first two are a sweep position.
   private static final int WALL = 0;
@@ -67,13 +58,6 @@ public abstract class SweepDecider implements Decisions {
   protected final Join.Context context;
   final Demands demands;
   final LastStartSearch.Tools tools;
-  private final WatchContext watch;
-  private final Effort effort;
-  private final Pattern pattern;
-  private final PendingInstances pendingInstances;
-  private final RetryQueues retries;
-  private final Share share;
-  private final Outset outset;
 
   /** The pending instance that was left when the effort ran out, with its work so far. */
   private long unfinished = NULL;
@@ -96,14 +80,8 @@ public abstract class SweepDecider implements Decisions {
 
   /** {@code holds} go by the place of their terms among the loose atoms. */
   protected SweepDecider(Join.Context context, Outset outset, Map<Integer, Lanes> holds) {
+    super(context.watch(), context.watch().shard(), context.pattern(), outset);
     this.context = context;
-    watch = context.watch();
-    pattern = context.pattern();
-    effort = watch.shard().effort();
-    pendingInstances = new PendingInstances(watch.shard(), pattern);
-    retries = new RetryQueues(watch.shard());
-    share = new Share(watch, pattern);
-    this.outset = outset;
     demands = new Demands(watch.run(), holds, watch.limits().findsOutages());
     tools = new LastStartSearch.Tools(context);
   }
@@ -116,13 +94,14 @@ public abstract class SweepDecider implements Decisions {
   }
 
   /** As {@link QuotaDecider.Refutation#refutes}. */
-  boolean refutes(Binding binding, long leastWall, boolean butTheNewcomer) {
+  boolean refutes(Instance instance, Binding binding, long leastWall, boolean butTheNewcomer) {
     return false;
   }
 
-  private boolean isRefuted(long pendingInstance, Binding binding, boolean butTheNewcomer) {
+  private boolean isRefuted(
+      long pendingInstance, Instance instance, Binding binding, boolean butTheNewcomer) {
     return word(pendingInstance, STATE) == UNSWEPT
-        && refutes(binding, word(pendingInstance, LEAST_WALL), butTheNewcomer);
+        && refutes(instance, binding, word(pendingInstance, LEAST_WALL), butTheNewcomer);
   }
 
   /** The one whose sighting a sweep that has stopped waits for. */
@@ -137,7 +116,8 @@ public abstract class SweepDecider implements Decisions {
   /**
    * As {@link #propose(Instance, Binding)}.
    *
-   * @param starter the start's process, or null if it stands for any starts from there on
+   * @param starter the process of the index's newcomer, or null if it stands for any starts from
+   *     there on
    */
   protected final boolean propose(
       Instance instance,
@@ -151,7 +131,9 @@ public abstract class SweepDecider implements Decisions {
     }
     long pendingInstance = pendingInstances.find(instance);
     unfinished = NULL;
-    if (pendingInstance != NULL && starter != null && isRefuted(pendingInstance, binding, true)) {
+    if (pendingInstance != NULL
+        && starter != null
+        && isRefuted(pendingInstance, instance, binding, true)) {
       pendingInstances.close(pendingInstance);
       pendingInstance = NULL;
     }
@@ -160,7 +142,7 @@ public abstract class SweepDecider implements Decisions {
     if (goesBack && isHopeless.getAsBoolean()) {
       return false;
     }
-    long wall = starter == null ? NO_WALL : watch.limits().wallAt(starter, start.time());
+    long wall = starter == null ? NO_WALL : context.index().newcomer().wall();
     if (isNew) {
       pendingInstance = pendingInstances.create(instance, binding, WORDS);
       suspend(pendingInstance, start, UNSWEPT, wall, 1);
@@ -210,26 +192,7 @@ public abstract class SweepDecider implements Decisions {
   }
 
   @Override
-  public boolean isPending(Instance instance) {
-    return pendingInstances.isPending(pendingInstances.find(instance));
-  }
-
-  @Override
-  public boolean retry() {
-    while (!effort.exhausted() && watch.hasRoom()) {
-      long pendingInstance = retries.next();
-      if (pendingInstance == NULL) {
-        return false;
-      }
-      effort.spend(INSTANCE_EFFORT);
-      if (pendingInstances.isPending(pendingInstance)) {
-        decide(pendingInstance);
-      }
-    }
-    return effort.exhausted();
-  }
-
-  private void decide(long pendingInstance) {
+  protected void retry(long pendingInstance) {
     boolean resumed = interrupted.remove(pendingInstance);
     Binding binding = pendingInstances.binding(pendingInstance);
     var instance = new Instance(pattern, binding);
@@ -281,7 +244,7 @@ public abstract class SweepDecider implements Decisions {
     if (watch.isDetected(instance)
         || watch.yieldsToRival(instance)
         || yieldsToTwin(instance)
-        || isRefuted(pendingInstance, binding, false)) {
+        || isRefuted(pendingInstance, instance, binding, false)) {
       pendingInstances.close(pendingInstance);
       return null;
     }
@@ -370,11 +333,6 @@ public abstract class SweepDecider implements Decisions {
   }
 
   @Override
-  public RetryQueues retries() {
-    return retries;
-  }
-
-  @Override
   public String waitingFor() {
     return retries.isWaitingForHistory() ? waitingFor : "";
   }
@@ -382,15 +340,7 @@ public abstract class SweepDecider implements Decisions {
   @Override
   public @Nullable ToLongFunction<Timeline> need(TrimBounds bounds) {
     Map<Timeline, Long> untried = new HashMap<>();
-    boolean said =
-        retries.allQueuedMatch(
-            pendingInstance -> {
-              effort.spend(INSTANCE_EFFORT);
-              if (pendingInstances.isPending(pendingInstance)) {
-                noteUntried(pendingInstance, untried);
-              }
-              return !effort.exhausted();
-            });
+    boolean said = forEachQueued(pendingInstance -> noteUntried(pendingInstance, untried));
     ToLongFunction<Timeline> indexed = context.indexedThrough();
     return said ? process -> untried.getOrDefault(process, indexed.applyAsLong(process)) : null;
   }
@@ -412,24 +362,7 @@ public abstract class SweepDecider implements Decisions {
   }
 
   @Override
-  public boolean isIdle() {
-    return retries.allQueuedMatch(pendingInstance -> !pendingInstances.isPending(pendingInstance));
-  }
-
-  @Override
   public void close() {
     tools.heap.release();
-  }
-
-  @Override
-  public void save(Saver out) {
-    pendingInstances.save(out);
-    retries.save(out);
-  }
-
-  @Override
-  public void load(Loader in) {
-    pendingInstances.load(in);
-    retries.load(in);
   }
 }

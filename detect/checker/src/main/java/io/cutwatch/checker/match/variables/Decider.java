@@ -2,7 +2,6 @@ package io.cutwatch.checker.match.variables;
 
 import static io.cutwatch.checker.scratch.Scratch.NULL;
 
-import io.cutwatch.checker.index.Effort;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.match.changes.Change;
 import io.cutwatch.checker.match.elimination.Elimination;
@@ -10,7 +9,6 @@ import io.cutwatch.checker.match.elimination.Elimination.Outcome;
 import io.cutwatch.checker.match.elimination.Finding;
 import io.cutwatch.checker.match.elimination.Intervals;
 import io.cutwatch.checker.match.elimination.Shard;
-import io.cutwatch.checker.match.elimination.Share;
 import io.cutwatch.checker.match.elimination.WatchContext;
 import io.cutwatch.checker.match.keys.KeyIndex;
 import io.cutwatch.checker.match.keys.Newcomer;
@@ -37,19 +35,11 @@ import org.jspecify.annotations.Nullable;
  * earliest match: an earlier one was proposed by its own last flag, and if it is still pending, the
  * two starting places are merged.
  */
-final class Decider implements Decisions {
-  private static final int INSTANCE_EFFORT = 40;
+final class Decider extends QueuedDecisions {
 
-  private final WatchContext watch;
-  private final Effort effort;
-  private final Pattern pattern;
-  private final Share share;
   private final KeyIndex index;
   private final ToLongFunction<Timeline> indexedThrough;
-  private final PendingInstances pendingInstances;
-  private final RetryQueues retries;
   private final Elimination elimination;
-  private final Outset outset;
   private final @Nullable Owners owners;
 
   /** A wide cut's proof that the end of a turn has left unfinished, and its pending instance. */
@@ -60,7 +50,6 @@ final class Decider implements Decisions {
   /** The run's version when that proof was begun. */
   private long provedIn;
 
-  /** {@code shard} is that of the index, whose tracks link to pending instances. */
   Decider(
       WatchContext watch,
       Shard shard,
@@ -68,22 +57,11 @@ final class Decider implements Decisions {
       KeyIndex index,
       ToLongFunction<Timeline> indexedThrough,
       Outset outset) {
-    this.watch = watch;
-    this.pattern = pattern;
+    super(watch, shard, pattern, outset);
     this.index = index;
     this.indexedThrough = indexedThrough;
-    effort = watch.shard().effort();
-    pendingInstances = new PendingInstances(shard, pattern);
-    share = new Share(watch, pattern);
-    retries = new RetryQueues(shard);
     elimination = new Elimination(watch);
-    this.outset = outset;
     owners = Owners.of(watch, pattern, index, pendingInstances, retries);
-  }
-
-  @Override
-  public RetryQueues retries() {
-    return retries;
   }
 
   @Override
@@ -158,39 +136,24 @@ final class Decider implements Decisions {
   }
 
   @Override
-  public boolean isPending(Instance instance) {
-    return pendingInstances.isPending(pendingInstances.find(instance));
-  }
-
-  @Override
-  public boolean retry() {
-    while (!effort.exhausted() && watch.hasRoom()) {
-      long pendingInstance = retries.next();
-      if (pendingInstance == NULL) {
-        return false;
-      }
-      effort.spend(INSTANCE_EFFORT);
-      if (pendingInstances.isPending(pendingInstance)
-          && (owners == null
-              || !owners.isBrief(pendingInstance)
-              || owners.isDue(pendingInstance))) {
-        Binding binding = pendingInstances.binding(pendingInstance);
-        Instance instance = new Instance(pattern, binding);
-        Finding begun = takeUnfinished(pendingInstance);
-        if (!share.owns(instance, binding)
-            || watch.isDetected(instance)
-            || matchedInCut(instance)
-            || (owners != null && LeastBinding.respells(pattern, instance))) {
-          pendingInstances.close(pendingInstance);
-        } else if (begun != null) {
-          goOnProving(instance, binding, pendingInstance, begun);
-        } else {
-          long entry = inFull(pendingInstance, instance);
-          decide(instance, binding, entry, resume(instance, entry));
-        }
-      }
+  protected void retry(long pendingInstance) {
+    if (owners != null && owners.isBrief(pendingInstance) && !owners.isDue(pendingInstance)) {
+      return;
     }
-    return effort.exhausted();
+    Binding binding = pendingInstances.binding(pendingInstance);
+    Instance instance = new Instance(pattern, binding);
+    Finding begun = takeUnfinished(pendingInstance);
+    if (!share.owns(instance, binding)
+        || watch.isDetected(instance)
+        || matchedInCut(instance)
+        || (owners != null && LeastBinding.respells(pattern, instance))) {
+      pendingInstances.close(pendingInstance);
+    } else if (begun != null) {
+      goOnProving(instance, binding, pendingInstance, begun);
+    } else {
+      long entry = inFull(pendingInstance, instance);
+      decide(instance, binding, entry, resume(instance, entry));
+    }
   }
 
   private @Nullable Finding takeUnfinished(long pendingInstance) {
@@ -224,30 +187,18 @@ final class Decider implements Decisions {
 
   @Override
   public @Nullable ToLongFunction<Timeline> need(TrimBounds bounds) {
-    return keepHeads(bounds) ? indexedThrough : null;
+    return forEachQueued(each -> keepHeads(each, bounds)) ? indexedThrough : null;
   }
 
-  /** Keeps the heads of the instances that wait for history. False if there are too many to say. */
-  private boolean keepHeads(TrimBounds bounds) {
-    return retries.allQueuedMatch(
-        pendingInstance -> {
-          effort.spend(INSTANCE_EFFORT);
-          if (pendingInstances.isPending(pendingInstance)
-              && (owners == null || !owners.isOwned(pendingInstance))) {
-            Instance instance = new Instance(pattern, pendingInstances.binding(pendingInstance));
-            List<TrackedIntervals> parts = resume(instance, pendingInstance);
-            Timeline awaited = elimination.awaited();
-            if (!elimination.isUnprovable(parts)) {
-              bounds.keepHeads(parts, Intervals::findHead, watch, awaited);
-            }
-          }
-          return !effort.exhausted();
-        });
-  }
-
-  @Override
-  public boolean isIdle() {
-    return retries.allQueuedMatch(pendingInstance -> !pendingInstances.isPending(pendingInstance));
+  private void keepHeads(long pendingInstance, TrimBounds bounds) {
+    if (owners == null || !owners.isOwned(pendingInstance)) {
+      Instance instance = new Instance(pattern, pendingInstances.binding(pendingInstance));
+      List<TrackedIntervals> parts = resume(instance, pendingInstance);
+      Timeline awaited = elimination.awaited();
+      if (!elimination.isUnprovable(parts)) {
+        bounds.keepHeads(parts, Intervals::findHead, watch, awaited);
+      }
+    }
   }
 
   boolean hasNothingPending() {
@@ -357,8 +308,7 @@ final class Decider implements Decisions {
     if (owners != null) {
       owners.save(out);
     }
-    pendingInstances.save(out);
-    retries.save(out);
+    super.save(out);
   }
 
   @Override
@@ -366,7 +316,6 @@ final class Decider implements Decisions {
     if (owners != null) {
       owners.load(in);
     }
-    pendingInstances.load(in);
-    retries.load(in);
+    super.load(in);
   }
 }

@@ -16,6 +16,7 @@ import io.cutwatch.checker.match.elimination.KeptInterval;
 import io.cutwatch.checker.match.elimination.Matcher;
 import io.cutwatch.checker.match.elimination.Shard;
 import io.cutwatch.checker.match.elimination.Share;
+import io.cutwatch.checker.match.elimination.WallLimits;
 import io.cutwatch.checker.match.elimination.WatchContext;
 import io.cutwatch.checker.match.families.Families;
 import io.cutwatch.checker.match.families.Screening;
@@ -314,6 +315,9 @@ public final class VariableMatcher implements Matcher {
     for (Timeline process : proposer.wantsSplits() ? run.opened() : List.<Timeline>of()) {
       for (long time = nextSplit(process); time > 0; time = nextSplit(process)) {
         splitsSeen[process.number()] = time;
+        if (watch.limits().isPlainRestart(process, time)) {
+          continue;
+        }
         boolean fromDeath = watch.limits().seesDeathBefore(process, time);
         index.newcomer().arrive(process, fromDeath ? time - 1 : time);
         proposer.begin(Proposer.Kind.SPLIT, Atom.EXISTS, "", NULL);
@@ -331,8 +335,8 @@ public final class VariableMatcher implements Matcher {
       deathsSeen.put(process, process.known());
       negated.stream().forEach(flag -> wakeWaiters(process, flag));
       if (proposer.wantsSplits()) {
-        index.newcomer().arrive(process, process.known());
-        proposeDeath(process);
+        proposeFalls(
+            process, process.known(), process.known(), negatedUpOn(process, process.known()));
         if (!proposer.advance()) {
           return false;
         }
@@ -341,19 +345,34 @@ public final class VariableMatcher implements Matcher {
     return true;
   }
 
-  /** It starts an interval only for the keys that its process had raised, if those are known. */
-  private void proposeDeath(Timeline process) {
+  /** The tracks of negated flags that a life has raised at its end; null if many or not known. */
+  private @Nullable LongArrayList negatedUpOn(Timeline process, long lastTime) {
     Tracks tracks = index.tracks();
     var raised = new LongArrayList();
-    boolean known =
-        !process.breaks().isInGap(process.known()) && !process.breaks().lacksKeys(process.known());
+    boolean known = WallLimits.hidesNothing(process.breaks(), lastTime);
     for (int flag : negated.stream().toArray()) {
       known &= !index.comparesHoldersOf(flag);
       for (long up = tracks.firstUp(process, flag); known && up != NULL; up = tracks.next(up)) {
         known = raised.addLong(up) && raised.size() < run.thresholds().cap(MAX_KEYS_OF_A_DEATH);
       }
     }
-    if (!known) {
+    return known ? raised : null;
+  }
+
+  /** At the end of the life that had this last time. With nothing known, for every key. */
+  private void proposeFalls(
+      Timeline process, long time, long lastTime, @Nullable LongArrayList raised) {
+    // An outage goes back to the death, and one of a flag that was not raised even further.
+    boolean isDated = raised != null && watch.limits().findsOutages();
+    index
+        .newcomer()
+        .arrive(
+            process,
+            time,
+            isDated
+                ? process.lifeAfter(lastTime).aliveMicros()
+                : watch.limits().wallAt(process, time));
+    if (raised == null) {
       proposer.begin(Proposer.Kind.SPLIT, Atom.EXISTS, "", NULL);
       return;
     }
@@ -419,12 +438,23 @@ public final class VariableMatcher implements Matcher {
       return;
     }
     if (change.clearsFlags()) {
-      flags.stream().forEach(cleared -> index.lowerAll(change, cleared, fell));
-      decider.took(change);
+      clear(change);
     } else if (change.raises()) {
       raise(change);
     } else {
       lower(change);
+    }
+  }
+
+  private void clear(Change clearing) {
+    Timeline process = clearing.process();
+    long time = clearing.time();
+    boolean proposes = proposer.wantsSplits() && watch.limits().isPlainRestart(process, time);
+    LongArrayList raised = proposes ? negatedUpOn(process, time - 1) : null;
+    flags.stream().forEach(cleared -> index.lowerAll(clearing, cleared, fell));
+    decider.took(clearing);
+    if (proposes) {
+      proposeFalls(process, time, time - 1, raised);
     }
   }
 
