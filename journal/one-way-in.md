@@ -30,7 +30,7 @@ Two rules were dropped on paper for the same reason. Both let the later part of 
 
 So histories go ahead only while all their bytes fit eight passes, and either late histories have over a pass, or a flood has fifteen sixteenths of all that is unread. Each pass decides afresh, so there is no state to get stuck in.
 
-**The price.** Groups that never talk have clocks that drift apart. In a backlog, the group with the slowest clock is read first, and the others wait for it.
+**The price.** The pages that follow a hole are dropped until the hole has been read, so their bytes come from the store too. And groups that never talk have clocks that drift apart. In a backlog, the group with the slowest clock is read first, and the others wait for it.
 
 ## Measured
 
@@ -74,7 +74,8 @@ The second row also had that early `Gathering`, of 6 ms. In the last, 1,446 plan
 | `hosts-late 60` | 8.7 s | 7.6 to 8.9 | | One pass, at 13 to 15M records a second |
 | `cluster-late 60`, with a retention | 14.6 s | 12.3 to 15.0 | 10 | About 4 s to start, and then one pass at 13 to 17M, which includes the age of the snapshot |
 
-**So both goals are still missed.** That pass goes at nine times the live rate, and no faster for being near its end.
+**So both goals are still missed.** That pass goes at nine times the live rate, and is no slower near its end.
+Longer passes gave no clear gain. On eight crowded cores, passes of 512, 1,024 and 1,400 KiB took 131 to 135, 133 to 143 and 115 to 126 ns a message elapsed, in two replays each, and the effort rose from 3.5 to 3.9 and 4.0.
 
 ## Gathering a tick
 

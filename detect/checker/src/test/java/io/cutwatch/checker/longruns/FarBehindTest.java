@@ -53,6 +53,28 @@ class FarBehindTest {
     assertThat(play.bytesFetchedToIndex()).isBetween(lacking, lacking * 5 / 4);
   }
 
+  /** The pages after a hole are of no use until that has been read. */
+  @Test
+  void withSeveralHolesAtOnceItFetchesNoMoreThanWhatFollowsTheFirst() {
+    var play = new Play();
+    play.standStill(20);
+    long beforeTheHoles = play.writtenBytes();
+    long lacking = 0;
+    for (int outage = 0; outage < 3; outage++) {
+      lacking += play.missPages(15);
+      play.standStill(outage < 2 ? 20 : TICKS_BEHIND);
+    }
+    play.stepWhileTheRunGoesOn();
+    play.catchUpWhileTheRunGoesOn();
+
+    assertThat(play.bytesFetchedToIndex()).isBetween(lacking, play.writtenBytes() - beforeTheHoles);
+    assertThat(play.shipping.reads.sum()).isLessThan(play.writtenBytes() / 2_000);
+    long fetched = play.bytesFetchedToIndex();
+    play.standStill(2);
+    play.checking.catchUp();
+    assertThat(play.bytesFetchedToIndex()).isEqualTo(fetched);
+  }
+
   private final class Play {
     final Relay relay = new Relay(new Shape(PROCESSES, 100, 4, 8, 5));
     final Shipping shipping = new Shipping(relay.actors, 0, Shipping.Mode.PAGES, 3, 0);
@@ -76,11 +98,15 @@ class FarBehindTest {
       return writtenBytes() - before;
     }
 
-    void catchUpWhileTheRunGoesOn() {
+    void stepWhileTheRunGoesOn() {
       for (int tick = 0; tick < TICKS_BEHIND; tick++) {
         tick();
         checking.step();
       }
+    }
+
+    void catchUpWhileTheRunGoesOn() {
+      stepWhileTheRunGoesOn();
       assertThat(checking.checker.hasUnreadHistory()).isFalse();
     }
 
