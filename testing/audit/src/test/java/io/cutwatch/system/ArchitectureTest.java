@@ -80,7 +80,7 @@ class ArchitectureTest {
     "checker.match, variables,   pattern elimination results retention changes keys families quotas gauges holds",
     "checker.match, holds,       pattern elimination retention changes keys variables quotas",
     "checker.match, gauges,      pattern elimination results retention changes keys families variables quotas",
-    "checker.match, quotas,      pattern elimination results retention keys variables",
+    "checker.match, quotas,      pattern elimination results retention changes keys variables",
   })
   void aPackageFollowsOnlyItsArrows(String part, String name, @Nullable String allowed) {
     String[] reachable =
