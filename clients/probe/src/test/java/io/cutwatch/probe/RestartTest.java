@@ -210,6 +210,18 @@ class RestartTest {
   @ParameterizedTest
   @EnumSource
   void itEndsANamesakeThatDiedBeforeTheClockHadCaughtUp(Application language) throws Exception {
+    assertThat(namesakeAfterARestart(language, /* wasShipperThere= */ true).trueFlags).isEmpty();
+  }
+
+  /** A stated limit: the headers are those of a copy that really outlived its namesake. */
+  @Test
+  void itPassesOverSuchANamesakeIfNoShipperSawTheClockBehind() throws Exception {
+    assertThat(namesakeAfterARestart(Application.JAVA, /* wasShipperThere= */ false).trueFlags)
+        .isNotEmpty();
+  }
+
+  private DecodedHistory namesakeAfterARestart(Application language, boolean wasShipperThere)
+      throws Exception {
     Process process = startPredecessor("");
     try (Shipment real = new Shipment(root, "a")) {
       Shipment.probe(root, "a", StampKind.DEFAULT).open().close();
@@ -219,12 +231,12 @@ class RestartTest {
       real.reader.seal();
       try (SpoolReader copy = copies.get(0).open()) {
         copy.sighted(WallClock.SYSTEM.getAsLong() + 1_000);
-        real.reader.mayHaveLivedUntil(copy.lastAliveMicros() + 2_000_000);
+        if (wasShipperThere) {
+          real.reader.mayHaveLivedUntil(copy.lastAliveMicros() + 2_000_000);
+        }
       }
-
       children.add(language.start(root));
-
-      assertThat(real.shipAll().trueFlags).isEmpty();
+      return real.shipAll();
     }
   }
 

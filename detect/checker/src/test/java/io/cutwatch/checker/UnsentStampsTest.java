@@ -110,6 +110,23 @@ class UnsentStampsTest {
   }
 
   @Test
+  void aMatchWaitsForAnEndThatARelayMayHaveHeardOf() {
+    ScriptedProbe relay = run.openLive("relay");
+    Hold hold = take(a);
+    run.sight(now, a);
+    at(a);
+    hold.close();
+    send(a, relay);
+    at(relay).sendLost();
+    takeTurn(b);
+    for (int tries = 0; tries < 20; tries++) {
+      run.sight(++now, relay, b);
+    }
+
+    assertOnlyAGapOf(relay);
+  }
+
+  @Test
   void aStartAfterTheSignalThatARelayAnnouncedEarlierIsAGap() {
     ScriptedProbe relay = run.openLive("relay");
     at(relay).announceSendLost();

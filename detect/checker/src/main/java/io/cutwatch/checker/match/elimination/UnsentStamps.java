@@ -37,7 +37,7 @@ final class UnsentStamps implements Hazard {
       TimedPoint signal = signalAfter(head);
       if (signal != null && !realTime.outlasts(signal, heads.timedStarts())) {
         found.add(obstacleOf(head, heads));
-      } else if (!head.isOpen() && head.mayEnd()) {
+      } else if (!senders().isEmpty() && mayEndBeforeAStart(head, heads)) {
         senders().stream()
             .filter(relay -> relay != head.timeline())
             .map(relay -> obstacleAt(relay, head, heads))
@@ -49,6 +49,12 @@ final class UnsentStamps implements Hazard {
     // The first obstacle is named, so it must not depend on which history appeared first.
     found.sort(Comparator.comparing(each -> each.head().timeline(), LeastBinding.BY_NAME));
     return found;
+  }
+
+  private boolean mayEndBeforeAStart(Intervals head, Heads heads) {
+    return head.mayEnd()
+        && !MissingStamps.isLiveOutage(watch, head)
+        && !realTime.outlasts(head.timedEnd(), heads.timedStarts());
   }
 
   private List<Timeline> senders() {
@@ -68,18 +74,23 @@ final class UnsentStamps implements Hazard {
   private @Nullable Obstacle obstacleAt(Timeline relay, Intervals head, Heads heads) {
     List<TimedPoint> others =
         heads.timedStarts().stream().filter(start -> start.timeline() != head.timeline()).toList();
+    long end = head.isOpen() ? head.through() + 1 : head.end();
     long time =
         relay
             .signals()
             .lastFrom(
-                head.end(),
+                end,
                 relay.known(),
-                wall -> !realTime.outlasts(new TimedPoint(relay, head.end(), wall, wall), others));
+                wall -> !realTime.outlasts(new TimedPoint(relay, end, wall, wall), others));
     if (time == Signals.NONE) {
       return null;
     }
     Cone past = watch.handoffs().cones().of(relay, time);
-    Answer heard = past.contains(head.timeline(), head.end());
+    Answer heard = past.contains(head.timeline(), end);
+    if (head.isOpen()) {
+      // The relay has heard of records that are not here, and the end may be among them.
+      return heard == Answer.YES ? Obstacle.ofMissingRecords(head, heard, null) : null;
+    }
     if (heard == Answer.YES) {
       TimedPoint sent = TimedPoint.ofEvent(relay, time);
       return Obstacle.undecidable(
