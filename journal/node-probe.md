@@ -27,7 +27,12 @@ its headers in `OutgoingMessage._send`, which is private but is what lets them l
 proxies that copy a peer's headers.
 
 `fetch` has public channels. But to those, every body is a stream, and a proxy may declare the length of a real stream. Taking every declared length
-for a whole body would give false alarms there, and taking none would make each `POST` a doubt. So a wrapper of `fetch` says when the program declared no length.
+for a whole body would give false alarms there, and taking none would make each `POST` a doubt.
+
+**A wrong turn.** We first stamped a request when it was made, and had a wrapper of `fetch` mark those whose length the program had not declared. A tester, who was a model, showed that the wrapper
+changed requests: it lost a body that came from a getter, and a `Request`'s referrer. And a request that waited for a pool's one connection kept its early stamp, which was a false alarm.
+So both clients now stamp the bytes as they reach the socket, where the first piece shows whether it is the whole body, and `fetch` is not wrapped.
+The price is that a reply which comes while a new connection opens now orders that connection's request. The tester also crashed a program with undici 5, whose headers are text.
 
 ## One probe
 

@@ -13,7 +13,10 @@ const slots = /** @type {Record<symbol, SharedProbe | undefined>} */ (/** @type 
 class SharedProbe {
   /** @type {RecordingProbe | undefined} */
   #probe;
-  #name = "";
+  /** @type {string | undefined} */
+  #name;
+  /** @type {((probe: () => RecordingProbe) => void) | undefined} */
+  #stampHttp;
   /** @type {(() => string) | undefined} */
   #context;
 
@@ -21,9 +24,11 @@ class SharedProbe {
     return slots[SLOT];
   }
 
-  static install() {
-    slots[SLOT] = new SharedProbe();
-    return slots[SLOT];
+  /** @param {(probe: () => RecordingProbe) => void} stampHttp called once there is a run */
+  constructor(stampHttp) {
+    this.#stampHttp = stampHttp;
+    slots[SLOT] = this;
+    this.#hookIfThereIs(settingsOf(undefined, {}));
   }
 
   /**
@@ -32,10 +37,14 @@ class SharedProbe {
    */
   open(name, options) {
     const settings = settingsOf(name, options);
+    if (this.#probe === undefined && settings === null) {
+      return openProbe(null, undefined);
+    }
     if (this.#probe === undefined) {
       this.#probe = openProbe(settings, () => this.#context?.() ?? "");
-      this.#name = settings?.process ?? "";
-    } else if (name !== undefined && settings?.process !== this.#name) {
+      this.#name = name ?? settings?.process;
+      this.#hookIfThereIs(settings);
+    } else if (name !== undefined && name !== this.#name) {
       throw new Error(
         `this program's HTTP is stamped by the probe ${this.#name}, so it cannot open ${name} too. ` +
           "Open one probe before the first request, or name it with CUTWATCH_PROCESS",
@@ -45,8 +54,16 @@ class SharedProbe {
     return this.#probe;
   }
 
+  /** @param {import("./settings").RunSettings | null} run */
+  #hookIfThereIs(run) {
+    if (run) {
+      this.#stampHttp?.(() => this.#forMessage());
+      this.#stampHttp = undefined;
+    }
+  }
+
   /** A program with no flags of its own never opens it, and must still pass on what it hears. */
-  forMessage() {
+  #forMessage() {
     try {
       return this.#probe ?? this.open(undefined, {});
     } catch (error) {

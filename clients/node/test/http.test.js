@@ -1,11 +1,14 @@
 const assert = require("node:assert/strict");
 const { execFileSync } = require("node:child_process");
-const { once } = require("node:events");
+const { EventEmitter, once } = require("node:events");
 const http = require("node:http");
 const https = require("node:https");
 const net = require("node:net");
 const { Readable } = require("node:stream");
 const { beforeEach, test } = require("node:test");
+const { setImmediate: nextTurn } = require("node:timers/promises");
+const undici5 = require("undici5");
+const undici6 = require("undici6");
 const { stampFetch } = require("../src/http/fetch");
 const { stampNodeHttp } = require("../src/http/node-http");
 
@@ -160,7 +163,12 @@ for (const [name, streamOf] of Object.entries(streamsOf)) {
 
 test("a streamed request is not covered, even with a declared length", async (t) => {
   const url = await serve(t, answerAfterTheBody);
-  const pieces = () => Readable.from([Buffer.from("a"), Buffer.from("b")]);
+  const pieces = () => Readable.from(slowly());
+  async function* slowly() {
+    yield Buffer.from("a");
+    await nextTurn();
+    yield Buffer.from("b");
+  }
   for (const headers of [{}, { "content-length": "2" }]) {
     for (const send of [
       () => fetch(url, { method: "POST", headers, body: pieces(), duplex: "half" }),
@@ -171,6 +179,41 @@ test("a streamed request is not covered, even with a declared length", async (t)
       assert.deepEqual(heard.slice(-3), ["doubt", "handled", "answering"]);
     }
   }
+});
+
+test("a request that waits for a connection follows the reply that freed it", async (t) => {
+  const url = await serve(t, (request, response) => {
+    state = `after ${request.url}`;
+    response.end();
+  });
+  const agent = new http.Agent({ maxSockets: 1, keepAlive: true });
+  const clients = [undici5, undici6].map(({ Client }) => new Client(url));
+  const calls = [
+    async (path) => (await once(http.get(url + path, { agent }), "response"))[0].toArray(),
+    ...clients.map((client) => async (path) => (await client.request({ method: "GET", path: `/${path}` })).body.text()),
+  ];
+  for (const call of calls) {
+    [heard, state] = [[], "asking"];
+    await Promise.all([call("one"), call("two")]);
+    assert.deepEqual(heard, ["asking", "after /one", "after /one", "after /two"]);
+  }
+});
+
+test("a request that is written and ended in one turn is covered", async (t) => {
+  const request = http.request(await serve(t, answerAfterTheBody), { method: "POST" });
+  request.write("whole");
+  await once(request.end(), "response");
+  assert.deepEqual(heard, ["asking", "handled", "answering"]);
+});
+
+test("a handler that watches its socket learns of a cancellation after a doubt", async (t) => {
+  const ended = new EventEmitter();
+  const url = await serve(t, (request) => {
+    request.socket.on("end", () => ended.emit("seen", [...heard]));
+    client.destroy();
+  });
+  const client = http.get(url).on("error", () => {});
+  assert.deepEqual(await once(ended, "seen"), [["asking", "doubt"]]);
 });
 
 test("a Request with a whole body is covered, and keeps its headers", async (t) => {
@@ -187,11 +230,6 @@ test("each hop of a redirect has a stamp of its own", async (t) => {
   });
   await fetch(url, { method: "POST", body: "again" });
   assert.deepEqual(heard, ["asking", "/", "/", "/next"]);
-});
-
-test("fetch rejects bad arguments as it does by itself", async () => {
-  await assert.rejects(fetch("http://127.0.0.1:1/", { method: "POST", body: "x", headers: { "a b": "c" } }), TypeError);
-  await assert.rejects(fetch(null), TypeError);
 });
 
 test("a request that a Java client may have repeated is a doubt", async (t) => {

@@ -120,6 +120,16 @@ test("a program whose HTTP is stamped has one probe, also as a module", (t) => {
   assert.match(output, /^true\ncutwatch: this program's HTTP is stamped by the probe a, so it cannot open b too/);
 });
 
+test("a run that only the program names has its HTTP stamped too", (t) => {
+  const script = `
+    require("cutwatch").open("a", { run: "demo" });
+    const server = require("http").createServer((_, response) => response.end()).listen(0, "127.0.0.1", async () => {
+      console.log((await fetch("http://127.0.0.1:" + server.address().port)).headers.get("cutwatch-stamp"));
+      process.exit();
+    });`;
+  assert.match(runNode(t, ["--require", "cutwatch/register"], script, { CUTWATCH_RUN: "" }), /^[\w-]{22}$/);
+});
+
 test("a program whose spool cannot be made still answers, with stamps that are doubts", (t) => {
   const script = `
     const server = require("http").createServer((_, response) => response.end()).listen(0, "127.0.0.1", async () => {

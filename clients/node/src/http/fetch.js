@@ -1,52 +1,95 @@
 // Stamps the messages of fetch, and of any other use of undici. Each hop of a redirect is a request of its own.
 
 const { subscribe } = require("node:diagnostics_channel");
-const { BODY_HEADER, OWN_HEADERS, acceptResponse, headersIn, stampHeaders } = require("./messages");
-
-/** Says that only fetch can have declared the body's length, which it does if it has the whole body. It never leaves. */
-const LENGTH_IS_FETCHS = "length-is-fetchs";
+const { OWN_HEADERS, acceptResponse, headersIn, restamped, stampHeaders } = require("./messages");
 
 /**
- * @typedef {{headers: string[], body: unknown, contentLength: number | null, onData?: (piece: Buffer) => boolean}} Exchange
- * @typedef {{request: Exchange, response: {headers: Buffer[], statusCode: number}, error: NodeJS.ErrnoException}} Message
+ * @typedef {{method: string, headers: string[] | string, body: unknown, onData?: (piece: Buffer) => boolean}} Exchange
+ * @typedef {{request: Exchange, response: {headers: Buffer[], statusCode: number}}} Progress
+ * @typedef {import("node:net").Socket} Socket
+ * @typedef {Progress & {error: NodeJS.ErrnoException, headers: string, socket: Socket}} Message
+ * @typedef {import("./node-http").ProbeSource} ProbeSource
  */
 
 /**
  * @param {string} step
  * @param {(message: Message) => void} listener
  */
-function onRequest(step, listener) {
-  subscribe(`undici:request:${step}`, (message) => listener(/** @type {Message} */ (message)));
+function on(step, listener) {
+  subscribe(`undici:${step}`, (message) => listener(/** @type {Message} */ (message)));
 }
 
-/** @param {import("./node-http").ProbeSource} probe */
+/** @param {ProbeSource} probe */
 function stampFetch(probe) {
   const partial = new WeakSet();
-  const doubtIfPartial = (/** @type {{request: Exchange}} */ { request }) =>
-    partial.has(request) && probe().acceptLost();
+  /** @param {Message} message */
+  const doubtIfPartial = ({ request }) => partial.has(request) && probe().acceptLost();
 
-  onRequest("create", ({ request }) => {
-    const { headers, body, contentLength } = request;
-    const isSettled = contentLength !== null && headersIn(headers)(BODY_HEADER) === LENGTH_IS_FETCHS;
-    const stamp = stampHeaders(probe(), body === null || Buffer.isBuffer(body) || isSettled);
-    const kept = headers.filter((_, at) => !OWN_HEADERS.includes(headers[at - (at % 2)].toLowerCase()));
-    request.headers = kept.concat(...stamp);
+  // This stamp stands only over HTTP/2, whose bytes cannot be changed as they leave.
+  on("request:create", ({ request }) => {
+    const { headers, body } = request;
+    if (Array.isArray(headers)) {
+      const kept = headers.filter((_, at) => !OWN_HEADERS.includes(headers[at - (at % 2)].toLowerCase()));
+      request.headers = kept.concat(...stampHeaders(probe(), body === null || Buffer.isBuffer(body)));
+    }
   });
-  onRequest("headers", ({ request, response }) => {
+  on("client:sendHeaders", ({ request, headers, socket }) => {
+    if (headers.startsWith(`${request.method} `)) {
+      stampAsItLeaves(probe, socket, headers);
+    }
+  });
+  on("request:headers", ({ request, response }) => {
     if (response.statusCode >= 200 && acceptResponse(probe(), headersIn(response.headers))) {
       partial.add(request);
       // Before undici 7.11, no channel tells of a body's pieces.
       const { onData } = request;
       request.onData &&= (piece) => {
         probe().acceptLost();
-        return Boolean(onData?.call(request, piece) ?? true);
+        return /** @type {boolean} */ (onData?.call(request, piece));
       };
     }
   });
-  onRequest("bodyChunkReceived", doubtIfPartial);
-  onRequest("trailers", doubtIfPartial);
-  onRequest("error", ({ error }) => isTheServersDoing(error) && probe().acceptLost());
-  markSettledBodies();
+  on("request:bodyChunkReceived", doubtIfPartial);
+  on("request:trailers", doubtIfPartial);
+  on("request:error", ({ error }) => isTheServersDoing(error) && probe().acceptLost());
+}
+
+/**
+ * A request may have waited for its connection, and to undici every body from fetch is a stream. So
+ * only the socket shows when the head leaves, and whether the whole body goes with it. Undici writes
+ * the head and the body's first piece one after the other.
+ * @param {ProbeSource} probe
+ * @param {Socket} socket
+ * @param {string} fields the head, but for the body's length and the empty line
+ */
+function stampAsItLeaves(probe, socket, fields) {
+  const { write } = socket;
+  /** @param {(data: string | Uint8Array, ...more: unknown[]) => boolean} instead */
+  const atNextWrite = (instead) => {
+    socket.write = (/** @type {[string | Uint8Array, ...unknown[]]} */ ...given) => {
+      socket.write = write;
+      return instead(...given);
+    };
+  };
+  const send = (/** @type {unknown[]} */ ...given) => Reflect.apply(write, socket, given);
+
+  atNextWrite((head, ...more) => {
+    if (typeof head !== "string" || !head.startsWith(fields)) {
+      return send(head, ...more);
+    }
+    const rest = head.slice(fields.length);
+    const sendHead = (/** @type {boolean} */ coversBody) =>
+      send(restamped(fields, probe(), coversBody) + rest, ...more);
+    const length = Number(/^content-length: (\d+)/.exec(rest)?.[1] ?? 0);
+    if (length === 0) {
+      return sendHead(!rest.startsWith("transfer-encoding"));
+    }
+    atNextWrite((piece, ...others) => {
+      sendHead(Buffer.byteLength(piece) === length);
+      return send(piece, ...others);
+    });
+    return true;
+  });
 }
 
 /**
@@ -55,26 +98,6 @@ function stampFetch(probe) {
  */
 function isTheServersDoing(error) {
   return error?.name === "HTTPParserError" || (typeof error?.code === "string" && !/ABORT|TIMEOUT/.test(error.code));
-}
-
-/** To undici, every body from fetch is a stream, and a program may declare the length of a real one. */
-function markSettledBodies() {
-  const original = globalThis.fetch;
-  globalThis.fetch &&= function fetch(input, init) {
-    try {
-      const request = typeof input === "object" && "headers" in input ? input : undefined;
-      if ((init?.body ?? request?.body ?? null) !== null && !(init instanceof Request)) {
-        const headers = new Headers(init?.headers ?? request?.headers);
-        if (!headers.has("content-length")) {
-          headers.set(BODY_HEADER, LENGTH_IS_FETCHS);
-          return original(input, { ...init, headers });
-        }
-      }
-    } catch {
-      // The arguments are bad, and fetch says so in its own way.
-    }
-    return original(input, init);
-  };
 }
 
 module.exports = { stampFetch };

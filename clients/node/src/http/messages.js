@@ -10,6 +10,7 @@ const [COVERED, NO_SERIES] = ["covered", "0"];
 const TARGET_HEADER = "cutwatch-target";
 /** A proxy copies these from the message that it received, so they are replaced. */
 const OWN_HEADERS = [STAMP_HEADER, BODY_HEADER, TARGET_HEADER];
+const OWN_FIELDS = new RegExp(`^(?:${OWN_HEADERS.join("|")}):.*\r\n`, "gim");
 const STAMP_TAIL_LENGTH = 8;
 
 /**
@@ -26,6 +27,16 @@ function stampHeaders(probe, coversBody) {
     [STAMP_HEADER, probe.stampText() + (coversBody ? "" : PARTIAL_MARK)],
     [BODY_HEADER, coversBody ? COVERED : NO_SERIES],
   ];
+}
+
+/**
+ * @param {string} fields the lines of an HTTP/1 head, without the empty one
+ * @param {Probe} probe
+ * @param {boolean} coversBody
+ */
+function restamped(fields, probe, coversBody) {
+  const added = stampHeaders(probe, coversBody).map(([name, value]) => `${name}: ${value}\r\n`);
+  return fields.replace(OWN_FIELDS, "") + added.join("");
 }
 
 /**
@@ -89,4 +100,4 @@ function acceptUnmarked(probe, stamp) {
   return isMarked;
 }
 
-module.exports = { BODY_HEADER, OWN_HEADERS, STAMP_HEADER, acceptRequest, acceptResponse, headersIn, stampHeaders };
+module.exports = { OWN_HEADERS, STAMP_HEADER, acceptRequest, acceptResponse, headersIn, restamped, stampHeaders };

@@ -1,17 +1,28 @@
 // Stamps the messages of node:http and node:https, at both ends.
 
 const { subscribe } = require("node:diagnostics_channel");
+const { errorMonitor } = require("node:events");
 const http = require("node:http");
-const { OWN_HEADERS, acceptRequest, acceptResponse, headersIn, stampHeaders } = require("./messages");
-
-const OWN_FIELDS = new RegExp(`^(?:${OWN_HEADERS.join("|")}):.*\r\n`, "gim");
+const { acceptRequest, acceptResponse, headersIn, restamped } = require("./messages");
 
 /**
- * `_header` has the head from `writeHead` on, and the first `_send` lets it leave.
- * @typedef {{_header: string | null, _headerSent: boolean, _send(data: string | Uint8Array, encoding?: BufferEncoding): boolean}} Internals
+ * `_header` has the head from `writeHead` on, and the first `_send` lets it go. With no socket yet, it
+ * waits in `outputData` for `_flushOutput`.
+ * @typedef {object} Internals
+ * @property {string | null} _header
+ * @property {boolean} _headerSent
+ * @property {{data: unknown}[]} outputData
+ * @property {(data: string | Uint8Array, encoding?: BufferEncoding) => boolean} _send
+ * @property {(socket: unknown) => boolean} _flushOutput
+ */
+
+/**
  * @typedef {http.OutgoingMessage & Internals} Outgoing
  * @typedef {() => import("../../index").Probe} ProbeSource
  */
+
+/** Marks a message whose first `_send` had its whole body. */
+const wholeAtOnce = new WeakSet();
 
 /** @param {ProbeSource} probe */
 function stampNodeHttp(probe) {
@@ -26,7 +37,7 @@ function stampNodeHttp(probe) {
  */
 function stampAsHeadsLeave(probe) {
   const prototype = /** @type {Outgoing} */ (http.OutgoingMessage.prototype);
-  const { end, _send } = prototype;
+  const { end, _flushOutput, _send } = prototype;
   /** @type {Outgoing | null} */
   let ending = null;
 
@@ -44,6 +55,11 @@ function stampAsHeadsLeave(probe) {
     stampHead(probe, this, ending === this, given[0], given[1]);
     return Reflect.apply(_send, this, given);
   };
+
+  prototype._flushOutput = function (...given) {
+    restampWaitingHead(probe, this);
+    return Reflect.apply(_flushOutput, this, given);
+  };
 }
 
 /**
@@ -59,13 +75,30 @@ function stampHead(probe, message, isEnding, data, encoding) {
     return;
   }
   const declaredLength = () => Number(/\r\ncontent-length:\s*(\d+)/i.exec(head)?.[1]);
-  const coversBody = isEnding || (!message.chunkedEncoding && declaredLength() === Buffer.byteLength(data, encoding));
-  const added = stampHeaders(probe(), coversBody).map(([name, value]) => `${name}: ${value}\r\n`);
-  message._header = `${head.slice(0, -2).replace(OWN_FIELDS, "")}${added.join("")}\r\n`;
+  if (isEnding || (!message.chunkedEncoding && declaredLength() === Buffer.byteLength(data, encoding))) {
+    wholeAtOnce.add(message);
+  }
+  message._header = `${restamped(head.slice(0, -2), probe(), wholeAtOnce.has(message))}\r\n`;
+}
+
+/**
+ * One that has waited for a connection follows the reply that freed it.
+ * @param {ProbeSource} probe
+ * @param {Outgoing} message
+ */
+function restampWaitingHead(probe, message) {
+  const head = message._header;
+  const waiting = head && message.outputData.find(({ data }) => typeof data === "string" && data.startsWith(head));
+  if (waiting) {
+    const coversBody = wholeAtOnce.has(message) || message.writableEnded;
+    waiting.data = `${restamped(head.slice(0, -2), probe(), coversBody)}\r\n${String(waiting.data).slice(head.length)}`;
+  }
 }
 
 /** @param {ProbeSource} probe */
 function acceptRequests(probe) {
+  /** @type {WeakMap<import("node:net").Socket, http.ServerResponse>} */
+  const latestResponses = new WeakMap();
   subscribe("http.server.request.start", (message) => {
     const { request, response } = /** @type {{request: http.IncomingMessage, response: http.ServerResponse}} */ (
       message
@@ -75,11 +108,16 @@ function acceptRequests(probe) {
     if (isPartial && (header("transfer-encoding") !== undefined || Number(header("content-length")) > 0)) {
       doubtEachPiece(probe, request);
     }
+    const { socket } = request;
+    if (isStamped && !latestResponses.has(socket)) {
+      // These come before all else that can tell the handler of its client's leaving.
+      const doubtIfUnanswered = () => latestResponses.get(socket)?.writableFinished || probe().acceptLost();
+      for (const event of ["end", errorMonitor, "close"]) {
+        socket.prependListener(/** @type {string} */ (event), doubtIfUnanswered);
+      }
+    }
     if (isStamped) {
-      // These come before the handler's own listeners.
-      const doubtIfClientLeft = () => response.writableFinished || probe().acceptLost();
-      request.on("aborted", doubtIfClientLeft);
-      response.on("close", doubtIfClientLeft);
+      latestResponses.set(socket, response);
     }
   });
 }

@@ -12,11 +12,13 @@ import io.cutwatch.junit.TestRun;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.probe.Probe;
 import io.cutwatch.probe.StampKind;
+import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -81,9 +83,11 @@ class NodeSagaTest {
 
   private static WatchReport play(String client, boolean awaits) throws Exception {
     var watch = new WatchSpec("two-holders", "lock[$k]@$a AND lock[$k]@$b", null);
+    // A reply that came in time would order what follows, though nothing awaited it.
+    var lastCalls = new Semaphore(awaits ? ACCOUNTS : 0);
     try (TestRun run = TestRun.start(List.of(watch), StampKind.DIRECT);
-        Site first = Site.jdkWithNoTimer(run.probe("first"), locking(run.probe("first")));
-        Site last = Site.jdkWithNoTimer(run.probe("last"), locking(run.probe("last")))) {
+        Site first = service(run.probe("first"), lastCalls::acquireUninterruptibly);
+        Site last = service(run.probe("last"), lastCalls::release)) {
       Map<String, String> settings = new HashMap<>(run.environment("go", "front"));
       settings.put("CUTWATCH_PROCESS", "front");
       settings.put("NODE_OPTIONS", "--require cutwatch/register");
@@ -100,6 +104,15 @@ class NodeSagaTest {
       }
       return run.finish().watches().get(0);
     }
+  }
+
+  private static Site service(Probe probe, Runnable atEachCall) throws IOException {
+    return Site.jdkWithNoTimer(
+        probe,
+        exchange -> {
+          atEachCall.run();
+          locking(probe).handle(exchange);
+        });
   }
 
   private static void callForEachAccount(Probe probe, URI front) throws Exception {
