@@ -61,9 +61,9 @@ Counted effort is exact. Times are from single runs over the first 30 to 45% of 
 
 | change | why | before | after |
 | --- | --- | --- | --- |
-| **A relay** is tried before a search: the last four receives of the start, against the hearers of the end | A lock's manager is the only process between two holders. It answers 92% of the pools' questions that no landmark does | the pools' effort 7.8 | 4.3 |
+| **A go-between** is tried before a search: the last four receives of the start, against the hearers of the end | A lock's manager is the only process between two holders. It answers 92% of the pools' questions that no landmark does | the pools' effort 7.8 | 4.3 |
 | **A chain takes the end that the grant's sender heard last** | See below | the teams' effort 12.1 | 4.8 |
-| While relays are the rule, an end that none shows is not searched for, unless the chains are too many | It is still on its way, and a no is dear | 4.8 | 4.1 |
+| While go-betweens are the rule, an end that none shows is not searched for, unless the chains are too many | It is still on its way, and a no is dear | 4.8 | 4.1 |
 | **A wide `ALL` waits for its latest start's causes** | With a fifth of a tick's pages, the end that it sought was unread, and it scanned every process | `all-idle` 80 | 27 |
 | It searches for a head only after three rounds, and not one | The next landmark covers it | all effort 14.1 | 13.7 |
 | **A starved watch wakes only for its starved part** | `NOT flushing@p` woke a narrow watch 20 times a second | 3.8 turns in 1,000 messages | 1.3 |
@@ -75,7 +75,7 @@ A [cover](one-chain-cover.md) must give each start a free end that it follows. I
 Repairing that takes a path through dozens of links. In 26M messages, 90 such repairs took two thirds of these watches' effort: up to 16,384 searches for one hold, and 9M units.
 
 If one process grants all holds, each start follows just the ends that this process had heard of by its grant. Those sets are nested, so taking the end that it heard last never harms another start, in whatever order they come.
-Each free end remembers when that was. The 90 became 17, and the dearest 1.8M units. The guess from the most prompt chain still goes first: without it, permits that each have a relay of their own cost ten times as much.
+Each free end remembers when that was. The 90 became 17, and the dearest 1.8M units. The guess from the most prompt chain still goes first: without it, permits that each have a go-between of their own cost ten times as much.
 
 ## What lost
 
@@ -90,16 +90,26 @@ The first three ran side by side over the first 45% of two recordings. Figures a
 
 | also tried | result |
 | --- | --- |
-| Relays among the last twelve receives | 1.14 failures in 1,000 messages, against 1.20 |
+| Go-betweens among the last twelve receives | 1.14 failures in 1,000 messages, against 1.20 |
 | Scanning at most 96 hearers, and not 512 | 3.6 failures against 1.2. In a burst the manager's history comes several rows later |
-| Repairing chains by relays alone, before any search | The teams' effort fell only from 14.3 to 12.4. The links were wrong, and no cheaper repair mends that |
+| Repairing chains by go-betweens alone, before any search | The teams' effort fell only from 14.3 to 12.4. The links were wrong, and no cheaper repair mends that |
 
-**Wrong guesses.** Asking a batch's questions together was expected to be the largest gain. But a guess has to find the same rows that the question then finds again, and it asks the landmarks twice. And effort overstated what relays
+**Wrong guesses.** Asking a batch's questions together was expected to be the largest gain. But a guess has to find the same rows that the question then finds again, and it asks the landmarks twice. And effort overstated what go-betweens
 would give: a search that ends in its first turn waits for the same few cache misses. On the standard load effort fell by a fifth, but the lock watch alone only from 119-124 to 109-113, in three runs each.
 
 ## A node's JVM flags
 
-FLAGS
+CPU of the checker's thread, with one step a tick, in two rounds of four replays side by side. They leave out the warm-up: the fleet is its last three fifths, and `big` is 78M messages.
+
+| flags | the fleet | `big` |
+| --- | --- | --- |
+| a node's, before these changes | | 461; 431 |
+| **a node's** | **586; 589** | **342; 359** |
+| with the default inlining | 579; 605 | |
+| with profiles of branches and types | 549; 562 | 326; 318 |
+| with both | 529; 562 | 312; 319 |
+
+So they cost the checker 5 to 11%. They stay: profiles cannot be switched on for one package, and [in soaks](checker-cost.md) they made the other threads dearer and the checkers no cheaper. That was not measured again.
 
 ## What stands in the way
 
@@ -110,4 +120,4 @@ The prototype of the lock watch took 66 on the standard load, beside 216 to 244 
 - **Matches are a fifth of the shards' time.** A wide one takes about 8 ms, for a sweep over all processes. A narrow one takes about 1 ms, in code that runs too seldom to be optimised. Only the first racer pays.
 - **Steps.** Five a tick cost a third more than one.
 - **`HistoryScans` and `PendingChanges` remain.** A matcher could be just a cursor in the pages if old pages could be had from any position. Even then it must sort what is ready, and keep what is not.
-- **Watches that are not kin index the same changes twice.** On `big`, two watches on `lock` are three quarters of the shards' time.
+- **Watches that are not kin index the same changes twice.** On `big`, two watches on `lock` are about three quarters of the shards' time.

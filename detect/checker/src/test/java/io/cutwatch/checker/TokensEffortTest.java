@@ -19,7 +19,7 @@ class TokensEffortTest {
   private static final int ROUND = 200;
   private static final String FENCE = "writing[$k,$x]@$a AND wrote[$k,$y]@$b AND $x < $y";
   private static final String LOCK = "lock[$k]@$a AND lock[$k]@$b";
-  private static final Shortcuts NO_RELAYS = Shortcuts.USUAL.withoutRelays();
+  private static final Shortcuts NO_GO_BETWEENS = Shortcuts.USUAL.withoutGoBetweens();
 
   enum Story {
     STAMPED,
@@ -59,9 +59,10 @@ class TokensEffortTest {
         "sending[$x]@$a AND sent[$y]@$b AND $x < $y; STAMPED; 3",
       })
   void aChangeCostsAtMostHalfAsMuchAgainAsOneOfALock(String condition, Story story, int changes) {
-    // The measure is a lock that takes a search for each holder. A relay makes that far cheaper.
-    double bound = 1.5 * effort(LOCK, Story.STAMPED, WRITES, 0, NO_RELAYS) / 2;
-    assertThat(effort(condition, story, WRITES, 0, NO_RELAYS) / changes).isLessThan(bound);
+    // The measure is a lock that takes a search for each holder. A go-between makes that far
+    // cheaper.
+    double bound = 1.5 * effort(LOCK, Story.STAMPED, WRITES, 0, NO_GO_BETWEENS) / 2;
+    assertThat(effort(condition, story, WRITES, 0, NO_GO_BETWEENS) / changes).isLessThan(bound);
     assertThat(effort(condition, story, WRITES, 0) / changes).isLessThan(bound);
   }
 

@@ -52,7 +52,7 @@ record Staging(
         vary(random, usual.crowd()),
         vary(random, usual.visitsToSort()),
         vary(random, usual.effortToYield()),
-        vary(random, usual.questionsPerRelay()));
+        vary(random, usual.questionsPerGoBetween()));
   }
 
   private static int vary(Random random, int usual) {

@@ -129,7 +129,7 @@ public final class Absentees {
     }
     if (exposureOf(timeline, start) > end
         || handoffs.isKnown(timeline, start, holder, end)
-        || handoffs.isRelayed(timeline, start, holder, end)) {
+        || handoffs.hasGoBetween(timeline, start, holder, end)) {
       return true;
     }
     found = 0;

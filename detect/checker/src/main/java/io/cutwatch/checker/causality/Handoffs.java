@@ -4,9 +4,9 @@ import static io.cutwatch.checker.causality.BidirectionalSearch.GAVE_UP;
 
 import io.cutwatch.checker.index.Effort;
 import io.cutwatch.checker.index.Frontier;
+import io.cutwatch.checker.index.GoBetweens;
 import io.cutwatch.checker.index.Landmarks;
 import io.cutwatch.checker.index.PackedPoint;
-import io.cutwatch.checker.index.Relays;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
 
@@ -30,7 +30,7 @@ public final class Handoffs {
   private final PromptSearch prompt;
   private final BidirectionalSearch search;
   private final Cones cones;
-  private final Relays relays;
+  private final GoBetweens goBetweens;
   private final ClockEntries clockEntries;
 
   /**
@@ -48,7 +48,7 @@ public final class Handoffs {
     this.run = run;
     landmarks = run.landmarks();
     cones = new Cones(run, effort, patience, pasts);
-    relays = new Relays(run, effort);
+    goBetweens = new GoBetweens(run, effort);
   }
 
   /** The cones that are searched when the quick ways fail. A shard's watches share these too. */
@@ -97,7 +97,7 @@ public final class Handoffs {
       return true;
     }
     boolean direct = run.frontier().isDirect(from);
-    long found = direct ? relays.find(from, time, target, least) : GAVE_UP;
+    long found = direct ? goBetweens.find(from, time, target, least) : GAVE_UP;
     found = direct && found == GAVE_UP ? search.find(from, time, target, least, turns) : found;
     if (found == GAVE_UP && (turns > QUICK_TURNS || !direct)) {
       long before = effort.total();
@@ -155,9 +155,9 @@ public final class Handoffs {
         || wasShown(from, time, target, least);
   }
 
-  /** Whether one of the {@link Relays} shows it, for a point with direct stamps. */
-  boolean isRelayed(int from, long time, int target, long least) {
-    return relays.find(from, time, target, least) > 0;
+  /** Whether one of the {@link GoBetweens} shows it, for a point with direct stamps. */
+  boolean hasGoBetween(int from, long time, int target, long least) {
+    return goBetweens.find(from, time, target, least) > 0;
   }
 
   private boolean wasShown(int from, long time, int target, long least) {

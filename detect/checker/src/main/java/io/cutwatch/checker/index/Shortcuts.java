@@ -9,7 +9,7 @@ package io.cutwatch.checker.index;
  * @param crowd so many rivals are worth setting aside behind a barrier
  * @param visitsToSort a search of a family then sorts its keys by their numbers
  * @param effortToYield a search that has taken so much {@link Effort} lets other watches go first
- * @param questionsPerRelay where {@link Relays} show little, they are tried once in so many
+ * @param questionsPerGoBetween where {@link GoBetweens} show little, they are tried once in so many
  */
 public record Shortcuts(
     int turnsBeforePrompt,
@@ -17,11 +17,11 @@ public record Shortcuts(
     int crowd,
     int visitsToSort,
     int effortToYield,
-    int questionsPerRelay) {
+    int questionsPerGoBetween) {
   public static final int OFF = Integer.MAX_VALUE;
   public static final Shortcuts USUAL = new Shortcuts(3, 512, 8, 8, 200_000, 16);
 
-  public Shortcuts withoutRelays() {
+  public Shortcuts withoutGoBetweens() {
     return new Shortcuts(turnsBeforePrompt, turnsToShare, crowd, visitsToSort, effortToYield, OFF);
   }
 }

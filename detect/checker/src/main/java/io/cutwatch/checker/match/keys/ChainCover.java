@@ -5,20 +5,20 @@ import static io.cutwatch.checker.index.PackedPoint.timeline;
 import static io.cutwatch.checker.match.keys.FreeEnds.BOUND;
 import static io.cutwatch.checker.match.keys.FreeEnds.DEADLINE;
 import static io.cutwatch.checker.match.keys.FreeEnds.END;
+import static io.cutwatch.checker.match.keys.FreeEnds.HEARD;
 import static io.cutwatch.checker.match.keys.FreeEnds.LAST_LINK;
 import static io.cutwatch.checker.match.keys.FreeEnds.OF_BOUND;
 import static io.cutwatch.checker.match.keys.FreeEnds.OF_ENDED;
 import static io.cutwatch.checker.match.keys.FreeEnds.OF_EXPIRED;
 import static io.cutwatch.checker.match.keys.FreeEnds.PREDECESSOR;
-import static io.cutwatch.checker.match.keys.FreeEnds.RELAYED;
 import static io.cutwatch.checker.match.keys.FreeEnds.START;
 
 import io.cutwatch.checker.causality.Cone;
 import io.cutwatch.checker.causality.Handoffs;
 import io.cutwatch.checker.index.Effort;
+import io.cutwatch.checker.index.GoBetweens;
 import io.cutwatch.checker.index.PackedPoint;
 import io.cutwatch.checker.index.Receives;
-import io.cutwatch.checker.index.Relays;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Thresholds;
 import io.cutwatch.checker.match.elimination.WallLimits;
@@ -84,7 +84,7 @@ public final class ChainCover {
   private final RecentLinks links;
   private final OpenHolds open;
   private final Receives receives;
-  private final Relays relays;
+  private final GoBetweens goBetweens;
   private final BitSet visited = new BitSet();
 
   // Of the present newcomer.
@@ -115,7 +115,7 @@ public final class ChainCover {
     thresholds = run.thresholds();
     limits = watch.limits();
     receives = new Receives(run);
-    relays = new Relays(run, effort);
+    goBetweens = new GoBetweens(run, effort);
     free = new FreeEnds(watch.shard().scratch(), space);
     links = new RecentLinks(watch.shard().scratch(), thresholds.cap(MAX_LINKS));
   }
@@ -264,9 +264,9 @@ public final class ChainCover {
       oldest = oldest == NONE || time(end) < time(free.get(oldest, END)) ? hold : oldest;
     }
     int found = free.size() > 1 ? promptEnd() : NONE;
-    if (found == NONE && free.size() > 1 && relays.isWorthATry()) {
-      found = lastRelayedEnd(oldest);
-      if (found == NONE && relays.areTheRule() && chains() < count) {
+    if (found == NONE && free.size() > 1 && goBetweens.isWorthATry()) {
+      found = lastEndHeardByGranter(oldest);
+      if (found == NONE && goBetweens.areTheRule() && chains() < count) {
         // The other ends are still on their way, and each would be a costly no.
         return own;
       }
@@ -290,7 +290,7 @@ public final class ChainCover {
    * sender gives out all the holds, no link made so need ever be moved: see
    * journal/what-matching-costs.md.
    */
-  private int lastRelayedEnd(int oldest) {
+  private int lastEndHeardByGranter(int oldest) {
     long grant = lastHeardBy(newcomer.point(), time(free.get(oldest, END)));
     int last = NONE;
     long lastHeard = 0;
@@ -301,21 +301,22 @@ public final class ChainCover {
         lastHeard = heard;
       }
     }
-    relays.scored(lastHeard);
+    goBetweens.scored(lastHeard);
     return last;
   }
 
   /** The time at which the grant's sender heard of a free end, or 0. */
   private long heardBy(long grant, int hold) {
-    int relay = timeline(grant);
-    long known = free.get(hold, RELAYED);
-    if (known != 0 && timeline(known) == relay) {
+    int goBetween = timeline(grant);
+    long known = free.get(hold, HEARD);
+    if (known != 0 && timeline(known) == goBetween) {
       return time(known);
     }
     long end = free.get(hold, END);
-    long heard = timeline(end) == relay ? time(end) : relays.heardAt(end, relay, time(grant));
+    long heard =
+        timeline(end) == goBetween ? time(end) : goBetweens.heardAt(end, goBetween, time(grant));
     if (heard != 0) {
-      free.set(hold, RELAYED, PackedPoint.of(relay, heard));
+      free.set(hold, HEARD, PackedPoint.of(goBetween, heard));
     }
     return heard;
   }

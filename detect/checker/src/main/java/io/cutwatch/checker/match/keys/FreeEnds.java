@@ -36,8 +36,8 @@ final class FreeEnds {
   /** See {@link ChainCover#predecessor}. If that is not known, it is the hold's own end. */
   static final int PREDECESSOR = 3;
 
-  /** The point at which some relay heard of the end, or 0. */
-  static final int RELAYED = 4;
+  /** The point at which some go-between heard of the end, or 0. */
+  static final int HEARD = 4;
 
   private static final int HOLD_WORDS = 5;
   static final int WORDS = FIRST + HOLD_WORDS;
@@ -109,7 +109,7 @@ final class FreeEnds {
     set(size - 1, END, end);
     set(size - 1, DEADLINE, deadline);
     set(size - 1, PREDECESSOR, predecessor);
-    set(size - 1, RELAYED, 0);
+    set(size - 1, HEARD, 0);
   }
 
   /** The last one takes its place. */

@@ -4,11 +4,12 @@ import static io.cutwatch.checker.index.RowLists.PLACE;
 import static io.cutwatch.checker.index.RowLists.TIME;
 
 /**
- * Shows the commonest hand-over with no search: one process lets go and tells a <em>relay</em>,
- * such as a lock's manager, whose answer is among the last things that the next holder heard. It
- * reads a few rows where they lie, and can only say yes. See journal/what-matching-costs.md.
+ * Shows the commonest hand-over with no search: one process lets go and tells a
+ * <em>go-between</em>, such as a lock's manager, whose answer is among the last things that the
+ * next holder heard. It reads a few rows where they lie, and can only say yes. See
+ * journal/what-matching-costs.md.
  */
-public final class Relays {
+public final class GoBetweens {
   private static final int LAST_RECEIVES = 4;
   private static final int MOST_HEARERS = 512;
 
@@ -33,16 +34,16 @@ public final class Relays {
   /** A bit for each of their timelines, by its remainder. */
   private long senders;
 
-  /** The relay's time at the hearing that was last found. */
-  private long relayedAt;
+  /** The go-between's time at the hearing that was last found. */
+  private long hearingTime;
 
   @SuppressWarnings("UnusedVariable") // Written so that the compiler keeps the loads.
   private long touched;
 
-  public Relays(RunIndex run, Effort effort) {
+  public GoBetweens(RunIndex run, Effort effort) {
     this.effort = effort;
     this.run = run;
-    questionsPerTry = run.thresholds().shortcuts().questionsPerRelay();
+    questionsPerTry = run.thresholds().shortcuts().questionsPerGoBetween();
     credit = questionsPerTry == Shortcuts.OFF ? 0 : MOST_CREDIT;
   }
 
@@ -72,19 +73,19 @@ public final class Relays {
   }
 
   /**
-   * The relay's time when it heard of this {@link PackedPoint} by one message, or 0. It may be
+   * The go-between's time when it heard of this {@link PackedPoint} by one message, or 0. It may be
    * after the time that is sought.
    */
-  public long heardAt(long point, int relay, long sought) {
+  public long heardAt(long point, int goBetween, long sought) {
     RowLists hearers = run.revisit().logUpTo(sought).hearers;
     int sender = PackedPoint.timeline(point);
     long least = PackedPoint.time(point);
-    heard[0] = PackedPoint.of(relay, PackedPoint.time(-1));
+    heard[0] = PackedPoint.of(goBetween, PackedPoint.time(-1));
     count = 1;
-    senders = 1L << relay;
+    senders = 1L << goBetween;
     effort.spend(TRY_EFFORT);
     long first = hearers.firstAbove(sender, TIME, least - 1);
-    return findAmongHearers(hearers, sender, first, least) == 0 ? 0 : relayedAt;
+    return findAmongHearers(hearers, sender, first, least) == 0 ? 0 : hearingTime;
   }
 
   private long follow(int from, long time, int target, long least) {
@@ -158,8 +159,8 @@ public final class Relays {
         long entry = entries.entry(i);
         if ((senders >>> entries.other(entry) & 1) != 0) {
           long sentAt = entries.time(entry);
-          relayedAt = sentAt + entries.lag(entry);
-          if (sentAt >= least && wasHeard(entries.other(entry), relayedAt)) {
+          hearingTime = sentAt + entries.lag(entry);
+          if (sentAt >= least && wasHeard(entries.other(entry), hearingTime)) {
             return sentAt;
           }
         }
@@ -168,10 +169,10 @@ public final class Relays {
     return 0;
   }
 
-  /** Whether the later point had heard this time of the relay. */
-  private boolean wasHeard(int relay, long time) {
+  /** Whether the later point had heard this time of the go-between. */
+  private boolean wasHeard(int goBetween, long time) {
     for (int i = 0; i < count; i++) {
-      if (PackedPoint.timeline(heard[i]) == relay && PackedPoint.time(heard[i]) >= time) {
+      if (PackedPoint.timeline(heard[i]) == goBetween && PackedPoint.time(heard[i]) >= time) {
         return true;
       }
     }
