@@ -351,12 +351,12 @@ public final class Dispatcher {
   }
 
   void noteLull(StoreLink from, Message.Position position) {
+    note(from, List.of(position));
     StreamWriter stream = streams.find(position.stream());
     if (stream != null && stream.noteLull(from, position.held(), clock.millis())) {
       routeSoon();
       wake.run();
     }
-    note(from, List.of(position));
   }
 
   void routeSoon() {

@@ -25,7 +25,7 @@ final class StreamWriter {
   /** So that one stream's backlog cannot keep the thread from the others. */
   private static final int MAX_PAGES_PER_TICK = 8;
 
-  /** With this part of its share in memory, it does not wait for its turn to be acknowledged. */
+  /** With this part of its share unconfirmed, it does not wait for its turn to be acknowledged. */
   private static final int PRESSING_PART = 8;
 
   /** Whatever makes a stream go to each store directly is likely to come again so soon. */
@@ -55,6 +55,7 @@ final class StreamWriter {
   private long released;
 
   private long keptBytes;
+  private long unconfirmedBytes;
   private long shareBytes;
   private int turn;
   private long pagedInTurn;
@@ -68,6 +69,11 @@ final class StreamWriter {
   private long directUntilHeld;
 
   private boolean relaying;
+
+  /** What was confirmed at the last look, which comes again at this time. */
+  private long confirmedEarlier;
+
+  private long lookAtMillis;
   private boolean backlog;
 
   StreamWriter(StreamId id, Spools.Run spools, PagePool pool, Warnings warnings) {
@@ -132,6 +138,7 @@ final class StreamWriter {
         Page written = page.build(pool);
         pages.add(written);
         keptBytes += written.bytes().length;
+        unconfirmedBytes += written.bytes().length;
       }
     }
     backlog = unvisited > 0;
@@ -170,7 +177,7 @@ final class StreamWriter {
    * @param awaited somebody waits for these pages to be confirmed
    */
   void send(boolean awaited, long nowMillis) {
-    boolean pressing = awaited || keptBytes > shareBytes / PRESSING_PART;
+    boolean pressing = awaited || unconfirmedBytes > shareBytes / PRESSING_PART;
     if (pressing) {
       goDirect(nowMillis);
     }
@@ -178,6 +185,7 @@ final class StreamWriter {
     for (int i = 0; i < deliveries.size(); i++) {
       relaying &= deliveries.get(i).held >= directUntilHeld;
     }
+    passOverRelayed(nowMillis);
     Handling handling = pressing ? Handling.PRESSING : relaying ? Handling.RELAY : Handling.PLAIN;
     int lagging = 0;
     for (int i = 0; i < deliveries.size(); i++) {
@@ -196,6 +204,20 @@ final class StreamWriter {
     }
     // One slow store is no reason to hurry, unless all pages go through it.
     backlog |= lagging > (relaying || deliveries.size() < Placement.COPIES ? 0 : 1);
+  }
+
+  /**
+   * The two stores that have confirmed a page may fail before the third has it. So it counts as
+   * sent to that one only once it would have told of a lull.
+   */
+  private void passOverRelayed(long nowMillis) {
+    if (nowMillis >= lookAtMillis) {
+      for (Delivery delivery : deliveries) {
+        delivery.sent = Math.max(delivery.sent, isBypassed(delivery) ? confirmedEarlier : 0);
+      }
+      confirmedEarlier = confirmed;
+      lookAtMillis = nowMillis + DIRECT_MILLIS;
+    }
   }
 
   private void sendTo(Delivery delivery, Handling handling) {
@@ -242,10 +264,11 @@ final class StreamWriter {
     for (Delivery delivery : deliveries) {
       if (delivery.link == from && isBypassed(delivery)) {
         delivery.excuse();
+        delivery.sent = Math.max(delivery.sent, held);
       }
     }
     // The word may have crossed the last page.
-    if (!relaying || relay == null || held >= end() - 1) {
+    if (!relaying || relay == null || held >= Math.max(confirmed, end() - 1)) {
       return false;
     }
     relay.link.failedToRelay(nowMillis);
@@ -289,6 +312,7 @@ final class StreamWriter {
   }
 
   private void confirm(Page page) {
+    unconfirmedBytes -= page.bytes().length;
     int at = 0;
     for (PageCursor piece = new PageCursor(page); piece.next(); ) {
       at = indexFrom(at, piece.history());
@@ -314,7 +338,7 @@ final class StreamWriter {
     long upTo = confirmed;
     for (int i = 0; i < deliveries.size() && keptBytes <= shareBytes / 2; i++) {
       Delivery delivery = deliveries.get(i);
-      upTo = delivery.takesPages() && !isBypassed(delivery) ? Math.min(upTo, delivery.sent) : upTo;
+      upTo = delivery.takesPages() ? Math.min(upTo, delivery.sent) : upTo;
     }
     if (upTo > first) {
       List<Page> dropped = pages.subList(0, (int) (upTo - first));

@@ -283,6 +283,18 @@ class DispatcherTest implements Clock {
     assertThat(frameCounts()).as("once it is forgiven").containsExactly(0, 0, 20);
   }
 
+  @Test
+  void aStoreThatHasMissedAPageGetsItThoughTheOthersHaveConfirmedIt() {
+    settle();
+    confirmedTicks(1);
+    long missed = to("c").last().first();
+    confirmedTicks(30);
+    lullAt("a", missed);
+    shipper.tick();
+
+    assertThat(to("a").frames.get(0).stretches().get(0).first()).isEqualTo(missed);
+  }
+
   private void lullAt(String store, long held) {
     from(store, new Message.Lull(new Message.Position(to("c").last().stream(), held, held)));
   }
