@@ -1,0 +1,71 @@
+# One frame for a host
+
+**Problem.** A shipper sent each page to two stores at each tick, and to a third every other tick. Each of the three acknowledged. A checking node that did not hold the page heard of it, asked for it and was sent it.
+So each host cost five frames in two ticks, and the two racers, which have the least time, read a frame from half of the hosts or from all. The fleet's shippers took 0.55 ms a tick with TLS, against a floor of 0.18.
+
+## What a tick did
+
+`strace` and a profile of shippers at the standard load on 60 hosts, with TLS:
+
+| at each tick | before | now |
+| --- | --- | --- |
+| wake-ups of its thread | 1.3 | 1.2 |
+| writes | 2.6 | 1.2 |
+| reads | 0.9 | 0.45 |
+| `epoll_wait`; `stat` | 2.1; 1 | the same |
+
+The figures under "now" are counted from the design: a page, two questions and two pulses a second, and five acknowledgements. The interpreter had 1% before. By where samples fell, the first compiler's code had 39%, inlined code 17%, the optimising
+compiler's 9%, native code 14% and the kernel 20%. The two and a half writes took 28%, of which the JDK's TLS had 15 points. Reading took 14%, sleeping and waking 12%, spools 12%, clocks 8% and the `stat` 5%. Copies of the page were under 3%.
+
+## The design
+
+A settled shipper sends its page to one home store, its **relay**. That store gathers the tick's frames as before, and sends one frame to each peer that holds the group or checks the run.
+
+- **It is the old fetch, unasked.** A store could always ask a peer for unconfirmed pages, under two rules that keep a leave safe: the peer's epoch is no older than the shipper's, and the asker stays or knows that it leaves.
+  A relay obeys the same rules, and its peer keeps a page only if the group is its own. So a frame need not name its recipients: its epoch does. A page that follows a hole is dropped, and fetched.
+- **The relay is the home store whose node checks least.** Racers then read a frame or four a tick, and none from hosts. All of a host's streams rank stores alike, so they share a frame.
+- **Silence is reported by the others.** The relay acknowledges every 100 to 400 ms, which is too rarely to miss it in time. A store whose stream has been quiet for one and a half of its last gaps says so on its own link. One such link may wake the shipper.
+- **Anything unusual goes back to fan-out:** a lull, a silent store, a stand-in, a backlog, a verdict that waits. All three then get each page at once, so the lazy third copy and its rule for overdue streams are gone.
+
+| not chosen | why |
+| --- | --- |
+| an acknowledgement at each tick | It would have been a read at each tick, and a write for each host on the store. That is more than the three stores' rare ones cost |
+| relaying for stand-ins too | A stand-in follows only its own groups. Failures are short, and cost no more than they did |
+| writing a page straight into the buffer that is sent | Copies are under 3%, and the page must be kept until it is confirmed |
+
+### What went wrong
+
+- **A relay was dropped for 30 s at its first lull.** But a racer that pauses reports a lull too. In one soak two of three stores relayed where one should have, probably since a profiler had paused them. It now takes two lulls in 3 s.
+- **The shipper forgot a page as soon as it was confirmed.** With fan-out it had waited until all three had been sent it. When the relay and one other store lost power together, the third had a hole until they returned.
+  `SilentHoldersTest` found that. Relayed pages now stay for 0.5 to 1 s more.
+- **We expected a shipper to gain a quarter.** But the first write of a tick is the one that runs cold. The second and third had found their code in the cache.
+
+`FailingRelayTest` strikes the relay in nine ways, at each of five steps of a page's way. No byte may be confirmed over 0.4 s later than without the fault.
+
+**The price.** A store that is not the relay and only pauses is missed when its link ends, after 5 s, and not after 0.3 s. Pages have two copies meanwhile, where a larger cluster used to make a third on a stand-in.
+
+## The race
+
+RACE
+
+## A tick that runs cold
+
+Variants of one build ran side by side in a soak of 30 hosts with TLS, on eight cores. Figures are from `schedstat`, for 24 s from about the 35th second. There were two such runs.
+
+| a shipper's JVM | its thread, us a tick | its compilers, us a tick | CPU since its start, s | resident MiB |
+| --- | --- | --- | --- | --- |
+| as it was | 540 | 215 | 4.8 | 80 |
+| huge pages | 465; 431 | 224; 215 | 4.5; 4.0 | 85 |
+| **and AES and GCM optimised after 100 calls, not 2,000** | 416 (second run) | 39 | 4.2 | 86 |
+| and ten methods at the roots of a tick too | 406 (second run) | 43 | 4.4 | 87 |
+| or all classes of TLS, channels and the tick | 408; 397 | 69; 66 | 5.9; 5.4 | 88 |
+| or everything after 100 calls | 352 (first run) | 252 | 6.8 | 93 |
+| that with the JVM's usual inlining | 360 (first run) | 632 | 7.6 | 110 |
+
+Huge pages gain 14%, and gained as much in an earlier run with fan-out. A cold tick walks the page tables for each 4 KiB of code, and in a virtual machine each walk is two. The cipher's row mostly moves a cost to the start.
+The rows after it would save a further 2 to 15% for 0.2 to 2.6 s at each start, and leave little room under 96 MiB. A shipper that runs for an hour and a half gets that code anyway.
+In the earlier run, the first compiler alone took 931 us against 640, since it has no AES instructions. Keeping the optimising one for the cipher alone took 576, and needs a file of directives.
+
+## What stands in the way
+
+STANDS
