@@ -139,9 +139,9 @@ final class SimulatedHost extends OneRunSpools {
 
   /** It is right, so the shipper's checks of it may delay history but must never stop it. */
   @Override
-  public @Nullable Provenance clock() {
+  public Provenance clock() {
     long bootMicros = world.time.wallMicros() - world.time.micros();
-    return world.hostsHaveClocks ? new Provenance(name.hashCode() + boots, 1, bootMicros) : null;
+    return new Provenance(name.hashCode() + boots, 1, bootMicros);
   }
 
   @Override

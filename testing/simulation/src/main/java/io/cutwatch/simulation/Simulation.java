@@ -21,7 +21,6 @@ final class Simulation {
   static World play(long seed, Story story, PlantedBug bug) {
     WorkLimit.start("seed " + seed + " of " + story);
     World world = new World(seed, bug, story);
-    world.hostsHaveClocks = true;
     try {
       var operator = new Operator(world, !story.isGeneral() && world.random.nextBoolean());
       Saboteur saboteur = new Saboteur(world, story, operator);

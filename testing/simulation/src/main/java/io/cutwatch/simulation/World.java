@@ -65,9 +65,6 @@ final class World {
   /** Of the shippers that start from now on. */
   int leastWindowBytes;
 
-  /** Off where a test times the data path alone, since first pages wait for a timekeeper. */
-  boolean hostsHaveClocks;
-
   /** True until the healing. */
   boolean faulty = true;
 

@@ -174,7 +174,6 @@ class OneBadNodeTest {
     world.limits = limits.apply(world.limits);
     world.leastWindowBytes = leastWindowBytes;
     world.faulty = false;
-    world.hostsHaveClocks = true;
     world.ledger.memberNodes().forEach(SimulatedNode::start);
     world.hosts.forEach(SimulatedHost::startShipper);
     new Application(world).schedule(2_000);
