@@ -46,7 +46,44 @@ A settled shipper sends its page to one home store, its **relay**. That store ga
 
 ## The race
 
-RACE
+`2463798b` against it with this page's changes alone, in turn on 32 cores that ran nothing else, with TLS and a tick of 50 ms. Every answer was right. So the gain is that of the relay and of the JVM's settings together.
+The next section gives the settings' by itself. In the fleet both builds' checkers were behind, which its delays and its nodes' totals mostly show.
+
+| load | figure | fan-out | relay |
+| --- | --- | --- | --- |
+| `--shape fleet --watch-count 20 --retain 60`, 300 shippers, 20 s after 25 | shippers, cores | 4.22, 4.56, 4.52 | **3.20, 3.01, 2.57** |
+| | of which their one thread; their compilers | 3.12, 3.51, 3.37; 0.8 to 0.9 | 2.81, 2.69, 2.29; 0.2 |
+| | six stores' threads, cores | 1.48, 1.27, 1.45 | **1.34, 1.10, 0.88** |
+| | p99 of the stages `wire`; `sync`, ms | 30, 22, 29; 53, 62, 34 | 15, 12, 9; 37, 24, 18 |
+| | p99, ms | 2,847, 11,594, 3,835 | 1,790, 692, 389 |
+| | the stores' traffic | 0.17, 0.14, 0.16 | 0.19, 0.18, 0.17 |
+| `--transport memory --shippers 60`, 10 s after 20, two runs | shippers, cores | 1.30, 1.24 | **0.67, 0.62** |
+| | nodes, cores | 1.34, 1.28 | 1.45, 1.40 |
+| | p99, ms | 92, 94 | 97, 92 |
+| | finish to verdicts, s | 0.33, 0.39 | 0.41, 0.38 |
+| the same with `--faults nodes`, 35 s after 15 | cores in all; shippers | 6.06, 6.06, 6.36; 2.3 to 2.5 | 5.87, 5.50, 6.10; 1.9 to 2.1 |
+| | p99, ms | **158, 147, 235** | 188, 276, 286 |
+| | the longest delay, ms | 360, 334, 431 | 508, 432, 511 |
+
+A shipper's thread took a fifth less. Huge pages alone give 14%, so **the relay itself saves a shipper little,** about a tenth. It takes a fifth off the fleet's stores, and spares the racers. On 60 hosts the nodes gained nothing.
+It was kept for the fleet, which is the target that counts most. A shipper's peak was 90 MiB in the fleet, and 92 through faults.
+
+**Through faults it was slower, and twice missed 250 ms.** Those two runs, and the worst of the fan-out's, waited most for the machine's host (59, 101 and 36 s, against 2 to 15).
+
+Waking the shipper for a finish did not shorten the finish measurably.
+
+## Cores against delay
+
+A run now asks for its budget, and a shipper goes by the least of its runs. As an option of each shipper, it had to agree on all hosts, and all runs paid for it. These are single runs on 60 hosts, as above.
+
+| budget; tick, ms | cores | of which shippers | p50; p99, ms |
+| --- | --- | --- | --- |
+| 25; 12 | 3.00 | 1.41 | 33; 61 |
+| 50; 25 | 2.47 | 0.95 | 41; 76 |
+| **100; 50** | 2.13, 2.02 | 0.67, 0.62 | 59, 56; 97, 92 |
+| 200; 100, while the machine waited much for its host | 2.21 | 0.57 | 104; 260 |
+
+So on 60 hosts the p99 is the tick and 45 to 50 ms, and a budget under the default is not met. The runs are short, and compilers are still at work in them.
 
 ## A tick that runs cold
 
@@ -68,4 +105,9 @@ In the earlier run, the first compiler alone took 931 us against 640, since it h
 
 ## What stands in the way
 
-STANDS
+The fleet's shippers take 0.38 to 0.47 ms a tick, against a floor of 0.18, and its stores 0.9 to 1.3 cores against 0.16. **The targets are missed.** Both profiles are flat.
+
+- A shipper's first write through the JDK's TLS is a sixth of its tick, and sleeping and waking an eighth. Two questions a second to timekeepers, with the looks for a jump, are about a tenth. The `stat` for new spools is a twentieth.
+- Under `soak`, a shipper also polls for its parent, which is 0.1 cores in the fleet. A real one does not.
+- Through faults the shippers take three times as much, with either design. That was not profiled. Each restart of a node costs every host a handshake or two.
+- On a fleet's store, sockets and TLS are about two fifths. Comparing each history's length with the peers twice a second is a tenth, and telling and hearing positions another.

@@ -525,6 +525,7 @@ their file names.
 - [A new cluster checked an old one's histories](refounded-cluster-checks-old-histories.md)
 - [Refused requests ran the nodes out of heap](refused-requests-kill-cluster.md)
 - [A run whose start the disk refused gave its history to a namesake](refused-start-feeds-a-namesake.md)
+- [A shipper dropped a relayed page that the third store lacked](relayed-page-dropped-too-soon.md)
 - [Removing a node dropped a silent host from later runs](remove-forgets-host-never-held.md)
 - [A founder that had been taken out brought back others](removed-founder-brings-back-others.md)
 - [A shipper that had run under another name reported a restore](renamed-shipper-gives-false-restore-gap.md)
