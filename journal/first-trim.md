@@ -56,6 +56,9 @@ Thousandths of a core over all nodes of `2463798b`, by async-profiler, in one ru
 
 The status now asks one checker of a share, and the second racer if it can. Polls are fewer: of retentions, of the voters' free disk, of the members and of lengths. These were not timed apart.
 
+Three nodes with no run take 0.070 cores together, and took 0.076 (the kernel's count for each thread, over 30 s of their second minute, side by side, once). The ledger's heartbeats are 0.024 of
+that, and the stores' threads 0.014.
+
 A commit takes 7 ms on three nodes, and its profile is flat over seven threads. Two ways to make fewer were not built:
 
 | option | estimate | why not |
