@@ -36,6 +36,20 @@ What is left is 900 clocks that each visit about 2,000 histories, at a few cache
 With these changes, one run of the fleet on ten machines did not stall, and had every answer right. Its traffic was 0.32, of which HTTP, which carries the keepers' copies, was 0.089. A
 keeper is now sent about 4 MB a second at most. That was not measured there.
 
+The lighter fleet was played again on the same eight cores, with the same seed, for 120 s. Each column is one run. The second build also has a faster checker and other changes, and ran
+without the profiler, so the gain is not all from this work.
+
+| | `2463798b` | `8da79660` |
+| --- | --- | --- |
+| the median delay; p99 | 256 ms; 4.0 s | 113 ms; 2.2 s |
+| the worst median of 5 s, in the second minute | 2.9 s | 0.22 s |
+| traffic; of it HTTP and the ledger | 0.35; 0.073 and 0.056 | 0.28; 0.049 and 0.027 |
+| the worst traffic in 5 s | 0.78 | 0.65 |
+| cores | 4.4 | 3.5 |
+| a node's peak memory | 2.1 GB | 1.5 GB |
+
+Traffic is 0.2 between bases, and still comes in peaks. Each base goes uncompressed to five voters, whose ledgers held about 180 MB each. A keeper's copy is not paced.
+
 ## Wrong guesses
 
 - **That the ledger's snapshot stalls detections,** since each base brings one on. Saving a table that had just taken 55 MB took 18 to 26 ms.
