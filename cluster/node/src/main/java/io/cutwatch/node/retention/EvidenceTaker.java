@@ -34,6 +34,7 @@ import io.cutwatch.wire.DetectionCodec;
 import io.cutwatch.wire.Placement;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -68,11 +69,18 @@ final class EvidenceTaker {
 
   private final Retainer.Parts parts;
   private final HistorySource histories;
-  private final Map<Long, Verification> verified;
+  private final Map<Identity, Verification> verified;
   private final LedgerView ledger;
   private final Run run;
   private final Retention retention;
   private long usedBytes;
+
+  /** A sequence number alone means another detection once a run of the same name is made again. */
+  record Identity(long sequence, int bytesHash) {
+    static Identity of(Choice choice) {
+      return new Identity(choice.sequence(), Arrays.hashCode(choice.detection().bytes()));
+    }
+  }
 
   private record Verified(Choice choice, Verification result) {}
 
@@ -80,7 +88,7 @@ final class EvidenceTaker {
   EvidenceTaker(
       Retainer.Parts parts,
       HistorySource histories,
-      Map<Long, Verification> verified,
+      Map<Identity, Verification> verified,
       Run run,
       Retention retention) {
     this.verified = verified;
@@ -185,15 +193,15 @@ final class EvidenceTaker {
   }
 
   private void take(List<Choice> batch, Lock turn) {
-    Map<Long, Verification> results = new HashMap<>(verified);
+    Map<Identity, Verification> results = new HashMap<>(verified);
     List<Choice> fresh =
-        batch.stream().filter(each -> !results.containsKey(each.sequence())).toList();
+        batch.stream().filter(each -> !results.containsKey(Identity.of(each))).toList();
     if (!fresh.isEmpty()) {
       results.putAll(verify(fresh, turn));
     }
     List<Verified> left =
         batch.stream()
-            .map(each -> new Verified(each, Objects.requireNonNull(results.get(each.sequence()))))
+            .map(each -> new Verified(each, Objects.requireNonNull(results.get(Identity.of(each)))))
             .collect(Collectors.toCollection(ArrayList::new));
     while (!left.isEmpty()) {
       List<Verified> next = left.subList(0, Math.min(PER_CALL, left.size()));
@@ -206,7 +214,7 @@ final class EvidenceTaker {
     }
   }
 
-  private Map<Long, Verification> verify(List<Choice> batch, Lock turn) {
+  private Map<Identity, Verification> verify(List<Choice> batch, Lock turn) {
     HistoryCensus census;
     List<Verification> results;
     turn.lock();
@@ -216,17 +224,17 @@ final class EvidenceTaker {
     } finally {
       turn.unlock();
     }
-    Map<Long, Verification> bySequence = new HashMap<>();
+    Map<Identity, Verification> byIdentity = new HashMap<>();
     for (int i = 0; i < batch.size(); i++) {
-      bySequence.put(batch.get(i).sequence(), results.get(i));
+      byIdentity.put(Identity.of(batch.get(i)), results.get(i));
       if (results.get(i).outcome() == Outcome.VERIFIED) {
-        verified.put(batch.get(i).sequence(), results.get(i));
+        verified.put(Identity.of(batch.get(i)), results.get(i));
       }
     }
     if (results.stream().anyMatch(result -> result.outcome() != Outcome.VERIFIED)) {
       refuseIfHistoryMayHide(census);
     }
-    return bySequence;
+    return byIdentity;
   }
 
   /** Two nodes that have just fallen silent may have confirmed bytes of which no other knows. */

@@ -45,8 +45,8 @@ final class Trims {
   private final Activity activity;
   private final Precedence precedence;
 
-  /** By sequence number, so that a try which cannot explain them need not verify them again. */
-  private final Map<Long, Verification> verified = new ConcurrentHashMap<>();
+  /** So that a try which cannot explain detections need not verify them again. */
+  private final Map<EvidenceTaker.Identity, Verification> verified = new ConcurrentHashMap<>();
 
   private long oldestNumber;
   private long evidenceBytes;
@@ -81,7 +81,7 @@ final class Trims {
       oldestNumber = retention.oldest().number();
       evidenceBytes = retention.evidenceBytes();
       activity.advanced();
-      verified.keySet().removeIf(sequence -> sequence <= retention.oldest().detections());
+      verified.keySet().removeIf(each -> each.sequence() <= retention.oldest().detections());
     }
     long usualMicros = Math.max(EVIDENCE_WAIT_MICROS, retention.retainMillis() * 1_000 / 2);
     evidenceIsSlow = takingEvidence && nowMicros - takingSinceMicros > usualMicros;

@@ -234,11 +234,12 @@ class JobPlacementTest {
     assertThat(checkersAfter(60)).containsExactly(0, 1);
   }
 
-  @Test
-  void aRunIsNotSplitOntoNodesWhoseMachinesAreFull() {
+  @ParameterizedTest
+  @CsvSource({"0, 0", "1.2, 2.2"})
+  void aRunIsNotSplitOntoNodesWhoseMachinesAreFull(double othersCores, double racersCores) {
     overload((node, job) -> nowNanos);
-    // The others have over half as many cores as the racers, but use some themselves.
-    cores = node -> jobs(node).isEmpty() ? 1.2 : 2.2;
+    // The others may have over half as many cores as the racers, but use some themselves.
+    cores = node -> jobs(node).isEmpty() ? othersCores : racersCores;
     assertThat(checkersAfter(60)).containsExactly(0, 1);
     assertThat(run().spread().size()).isOne();
 

@@ -81,7 +81,7 @@ class EvidenceTakerTest {
   /** By a method's name, what it gives in place of the truth. */
   private final Map<String, Object> answers = new ConcurrentHashMap<>();
 
-  private final Map<Long, Verification> verified = new HashMap<>();
+  private final Map<EvidenceTaker.Identity, Verification> verified = new HashMap<>();
   private volatile Thread taker;
   private int answersPerCall = Integer.MAX_VALUE;
   private volatile List<Address> members = List.of();
