@@ -77,6 +77,17 @@ The second row also had that early `Gathering`, of 6 ms. In the last, 1,446 plan
 **So both goals are still missed.** That pass goes at nine times the live rate, and is no slower near its end.
 Longer passes gave no clear gain. On eight crowded cores, passes of 512, 1,024 and 1,400 KiB took 131 to 135, 133 to 143 and 115 to 126 ns a message elapsed, in two replays each, and the effort rose from 3.5 to 3.9 and 4.0.
 
+## Under too much load
+
+Three nodes were pinned to one core each, under the standard service in memory, on a busy machine. There was one run of a minute at each rate, stopped before its verdicts. The figures are both racers' records a second, over periods of 5 s, once their code was compiled.
+
+| messages a second | records that came | a racer read | behind |
+| --- | --- | --- | --- |
+| 3.5M | 3.1M | 3.0 to 4.6M while it caught up from its start | level after 40 s |
+| 7M | about twice that | 3.6 to 5.1M | 355 MB, and rising |
+
+So a node with one and a half times what it can hold checks as much as at its best. Twice was not tried.
+
 ## Gathering a tick
 
 A step has a cost for each process and watch. A replay of the fleet took 750 ns a message with one step a tick, 930 with four, and 1,640 with a hundred. So the first racer should wait for the rest of a tick.
