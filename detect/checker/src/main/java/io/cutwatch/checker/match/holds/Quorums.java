@@ -174,14 +174,21 @@ public final class Quorums implements QuotaDecider.Refutation {
         && watch.limits().excludesEnd(process, PackedPoint.time(rise), startWall);
   }
 
+  /** A no can take a long search, and mostly the others will do. */
   private boolean followsEnough() {
+    return (row.tails() > most + 1 && followsEnough(true)) || followsEnough(false);
+  }
+
+  private boolean followsEnough(boolean plainly) {
     int lacking = most + 1;
     for (int holder = 0; lacking > 0 && holder + lacking <= row.tails(); holder++) {
       Timeline process = run.numbered(row.timeline(holder));
       long rise = row.startTime(holder);
       lacking -=
           lastsUntilItsFall(process, rise)
-                  && (newcomer.excludes(process, rise) || followsOneRelievedBy(holder))
+                  && (plainly
+                      ? newcomer.plainlyFollows(row.get(holder, KeyRows.START))
+                      : newcomer.excludes(process, rise) || followsOneRelievedBy(holder))
               ? 1
               : 0;
     }

@@ -147,8 +147,11 @@ public final class ChainCover {
     predecessor = 0;
     dropBelowFloor();
     expireChains();
-    questionsLeft = chains() < count ? MAX_IDLE_QUESTIONS : questionsToPlace();
+    // While there is room, another chain costs less than a long search.
+    quick = chains() < count;
+    questionsLeft = quick ? MAX_IDLE_QUESTIONS : questionsToPlace();
     boolean linked = takeFreeEnd();
+    quick = false;
     if (chains() >= count && setAsideTheDead() && !linked) {
       linked = takeFreeEnd();
     }

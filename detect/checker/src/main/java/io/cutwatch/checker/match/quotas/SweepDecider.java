@@ -254,8 +254,7 @@ public abstract class SweepDecider extends QueuedDecisions {
             ? sightingNeeded(word(pendingInstance, LEAST_WALL))
             : null;
     if (needed != null) {
-      retries.park(pendingInstance);
-      retries.wakeAt(pendingInstance, needed);
+      retries.sleep(pendingInstance, needed);
       return null;
     }
     SweepPosition from = placeOf(pendingInstance);

@@ -91,6 +91,13 @@ public final class RetryQueues {
     }
   }
 
+  /** As {@link #park} and {@link #wakeAt}, with no quick tries. */
+  public void sleep(long pendingInstance, Reading until) {
+    scratch.set(pendingInstance + TRIES, quickTries);
+    park(pendingInstance);
+    wakeAt(pendingInstance, until);
+  }
+
   /**
    * Call after {@link #park}, for a try that took several turns. It does not count as one against
    * the history that came meanwhile.
