@@ -91,3 +91,6 @@ the time, and each racer that returned went through up to 45 s of history on col
 | More frequent snapshots | Not built. They would cost when nothing fails |
 | Compile after 100 calls, and not 8 | Three nodes started on 23.7 s of CPU against 25.8, side by side, once. Not taken, since [later code is then dearer](fixed-costs.md#the-compilers) |
 | **A racer that returns stays out for 30 s, while two others keep up** | Chosen. It waits as the spare, so a failure starts one checker and not two |
+
+No gain has been seen from that. The same load and seed took 3.0 cores in all before, under the profiler, and 3.1 after, with p99s of 164 and 235 ms. Each is one run on a busy machine.
+The target of 2 cores is not met. If a quiet machine shows no gain either, the rule should go.
