@@ -37,11 +37,19 @@ Each row above is mended by one of these alone, so the table also gives each cha
 ## Deaths and restarts
 
 These were the next worst, once the shape with restarts was added. Under `AT MOST`, each was proposed for every key, and a holder with any later restart was no use as a witness, even in a backlog.
-With 600 processes and five restarts a second, `committed[$t]@$a AND AT MOST 1 prepared[$t]@*` was given up after 2.2 s of the run, and the same count of copies under `FOR` after 0.4 s. They now cost 119 and 224 a change.
+With 600 processes and five restarts a second, `committed[$t]@$a AND AT MOST 1 prepared[$t]@*` is given up within 3 s of the run, and the same count of copies under `FOR` within 1 s. **That is not mended.**
 
-- A death proposes only the keys that it had raised. So does a restart, unless `WITHIN`, `WHILE ALIVE`, `since`, a gap or a dying gauge can tell its other intervals from those before them.
+- A death proposes only the keys that it had raised.
+- The same for a restart took those two to 119 and 224 a change, but **missed a match**, and was taken out. The argument was that a flag which stays down across a restart matches nothing new, or is still pending.
+  The likely flaw: a sweep of several turns judges by the index as it is now, and so sees the interval before the restart end, but takes its starts from the index as it was, and so never tries the one after.
+  Only the restart's own proposal made up for that. One scenario of `NameOutagesTest` showed it, in 2% of the orders in which its history can arrive, and that is now a test of its own.
 - A holder is a witness until its restart has been taken, which is then a newcomer of its own.
 - At a run's end, all workers exit with their keys, and each key needed a sweep of about 15 ms. A sleeper is now refuted once a named process's flag has ended too soon for it.
+
+## Noes that can be done without
+
+Across a lag, a no takes a scan of the whole lag. With 20,000 keys and lags of 0.3 and 3 s, a pool of three permits for each key was given up at the longer lag. Its cover now asks only the quick way while it has room, and a change costs 53.
+`AT MOST` now first tries the holders that are plainly followed, which took the commit's quorum from 955 and given up to 164 and 216.
 
 ## One sweep
 
@@ -62,6 +70,6 @@ A comparison as a mere filter on a count's candidates was not built. A selection
 ## What is left
 
 - A newcomer that has not heard of the barrier of a negated count looks at every process. Across a lag of 0.5 s, a change costs about 17,000.
-- Under `WITHIN`, `WHILE ALIVE` or `since`, a restart still proposes every key of a count with `NOT` or `AT MOST`. A holder that has a namesake is no witness.
+- A restart still proposes every key of a count with `NOT` or `AT MOST`. A holder that has a namesake is no witness.
 - A proof across a lag scans all that both regions received since the last such proof. Stopping its forward side once the cone had borrowed a scan took the longest from 2.0 to 1.7 million of effort, with the same CPU time, and was dropped.
 - A deadlock's waiter asks about each holder of its row of which it has not heard, and among more processes news takes longer.

@@ -20,7 +20,9 @@ import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -54,20 +56,27 @@ class NameOutagesTest {
   @ParameterizedTest
   @EnumSource
   void aNameHasTheFlagWhileAnyOfItsProcessesDoes(StampKind kind) {
-    Seeds.check(75, NameOutagesTest::generate, (scenario, seed) -> check(scenario, kind, seed));
+    Seeds.check(
+        75, NameOutagesTest::generate, (scenario, seed) -> check(scenario, kind, seed, seed));
 
     assertThat(outages.sum()).isGreaterThan(50);
     assertThat(passes.sum()).isGreaterThan(50);
   }
 
-  private void check(Scenario scenario, StampKind kind, long seed) {
+  @Test
+  void anOutageAcrossARestartIsFoundHoweverItsHistoryArrives() {
+    long seed = 7_100_074;
+    LongStream.range(0, 150).forEach(order -> check(generate(seed), StampKind.DIRECT, seed, order));
+  }
+
+  private void check(Scenario scenario, StampKind kind, long seed, long order) {
     var recording = new Recording(scenario, kind, SHARED_NAMES);
     if (!scenario.unfinished().isEmpty()
         || Runs.roster(recording).size() <= NAMES.size()
         || !generate(seed).watches().containsAll(scenario.watches())) {
       return; // Shrinking has taken too much.
     }
-    Random random = Seeds.random(seed);
+    Random random = Seeds.random(order);
     Set<String> detected = new HashSet<>();
     Consumer<Detection> noting = found -> detected.add(found.watch());
     var host =

@@ -38,7 +38,7 @@ class EveryFormEffortTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"one-copy", "one-copy-for", "quorum", "three-down", "some-backed-up"})
+  @ValueSource(strings = {"three-down", "some-backed-up"})
   void restartsCostACountLittle(String name) {
     Form form = Form.named(name);
 

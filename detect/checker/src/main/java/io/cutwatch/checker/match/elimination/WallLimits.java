@@ -117,21 +117,6 @@ public final class WallLimits {
   }
 
   /**
-   * Whether this event is a restart that brings no match but by the flags that it lowers. The
-   * interval of any other NOT term matches only what the one before it had matched, or waits for.
-   */
-  public boolean isPlainRestart(Timeline process, long time) {
-    Breaks breaks = process.breaks();
-    return (findsOutages || !setDeadlines())
-        && !seesGaugesDie
-        && sinceMicros == null
-        && time > origin.floor(process)
-        && breaks.isRestart(time)
-        && hidesNothing(breaks, time - 1)
-        && hidesNothing(breaks, time);
-  }
-
-  /**
    * The least wall time at which what starts at this point can count as starting, for an arming.
    */
   long leastArmedWall(Timeline process, long time) {
@@ -141,11 +126,6 @@ public final class WallLimits {
     return seesDeaths() && breaks.isRestart(birth)
         ? process.lastAliveBefore(birth)
         : process.wallAt(time);
-  }
-
-  /** Whether all that is raised just after this time is known. */
-  public static boolean hidesNothing(Breaks breaks, long time) {
-    return !breaks.isInGap(time) && !breaks.isUnborn(time) && !breaks.lacksKeys(time);
   }
 
   @Nullable Long sinceMicros() {

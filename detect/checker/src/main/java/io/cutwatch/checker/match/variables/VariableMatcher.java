@@ -16,7 +16,6 @@ import io.cutwatch.checker.match.elimination.KeptInterval;
 import io.cutwatch.checker.match.elimination.Matcher;
 import io.cutwatch.checker.match.elimination.Shard;
 import io.cutwatch.checker.match.elimination.Share;
-import io.cutwatch.checker.match.elimination.WallLimits;
 import io.cutwatch.checker.match.elimination.WatchContext;
 import io.cutwatch.checker.match.families.Families;
 import io.cutwatch.checker.match.families.Screening;
@@ -315,9 +314,7 @@ public final class VariableMatcher implements Matcher {
     for (Timeline process : proposer.wantsSplits() ? run.opened() : List.<Timeline>of()) {
       for (long time = nextSplit(process); time > 0; time = nextSplit(process)) {
         splitsSeen[process.number()] = time;
-        if (watch.limits().isPlainRestart(process, time)) {
-          continue;
-        }
+
         boolean fromDeath = watch.limits().seesDeathBefore(process, time);
         index.newcomer().arrive(process, fromDeath ? time - 1 : time);
         proposer.begin(Proposer.Kind.SPLIT, Atom.EXISTS, "", NULL);
@@ -335,8 +332,7 @@ public final class VariableMatcher implements Matcher {
       deathsSeen.put(process, process.known());
       negated.stream().forEach(flag -> wakeWaiters(process, flag));
       if (proposer.wantsSplits()) {
-        proposeFalls(
-            process, process.known(), process.known(), negatedUpOn(process, process.known()));
+        proposeDeath(process);
         if (!proposer.advance()) {
           return false;
         }
@@ -346,10 +342,12 @@ public final class VariableMatcher implements Matcher {
   }
 
   /** The tracks of negated flags that a life has raised at its end; null if many or not known. */
-  private @Nullable LongArrayList negatedUpOn(Timeline process, long lastTime) {
+  private @Nullable LongArrayList negatedUpOn(Timeline process) {
     Tracks tracks = index.tracks();
     var raised = new LongArrayList();
-    boolean known = WallLimits.hidesNothing(process.breaks(), lastTime);
+    Breaks breaks = process.breaks();
+    long last = process.known();
+    boolean known = !breaks.isInGap(last) && !breaks.isUnborn(last) && !breaks.lacksKeys(last);
     for (int flag : negated.stream().toArray()) {
       known &= !index.comparesHoldersOf(flag);
       for (long up = tracks.firstUp(process, flag); known && up != NULL; up = tracks.next(up)) {
@@ -359,19 +357,18 @@ public final class VariableMatcher implements Matcher {
     return known ? raised : null;
   }
 
-  /** At the end of the life that had this last time. With nothing known, for every key. */
-  private void proposeFalls(
-      Timeline process, long time, long lastTime, @Nullable LongArrayList raised) {
-    // An outage goes back to the death, and one of a flag that was not raised even further.
+  /** It starts an interval only for the keys that its process had raised. */
+  private void proposeDeath(Timeline process) {
+    LongArrayList raised = negatedUpOn(process);
+    long time = process.known();
+    // The outage of a flag that was not raised goes further back.
     boolean isDated = raised != null && watch.limits().findsOutages();
     index
         .newcomer()
         .arrive(
             process,
             time,
-            isDated
-                ? process.lifeAfter(lastTime).aliveMicros()
-                : watch.limits().wallAt(process, time));
+            isDated ? process.lifeAfter(time).aliveMicros() : watch.limits().wallAt(process, time));
     if (raised == null) {
       proposer.begin(Proposer.Kind.SPLIT, Atom.EXISTS, "", NULL);
       return;
@@ -438,23 +435,12 @@ public final class VariableMatcher implements Matcher {
       return;
     }
     if (change.clearsFlags()) {
-      clear(change);
+      flags.stream().forEach(cleared -> index.lowerAll(change, cleared, fell));
+      decider.took(change);
     } else if (change.raises()) {
       raise(change);
     } else {
       lower(change);
-    }
-  }
-
-  private void clear(Change clearing) {
-    Timeline process = clearing.process();
-    long time = clearing.time();
-    boolean proposes = proposer.wantsSplits() && watch.limits().isPlainRestart(process, time);
-    LongArrayList raised = proposes ? negatedUpOn(process, time - 1) : null;
-    flags.stream().forEach(cleared -> index.lowerAll(clearing, cleared, fell));
-    decider.took(clearing);
-    if (proposes) {
-      proposeFalls(process, time, time - 1, raised);
     }
   }
 
