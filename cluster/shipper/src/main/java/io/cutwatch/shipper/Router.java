@@ -187,7 +187,7 @@ final class Router {
   private @Nullable Delivery bestRelay(List<Delivery> deliveries) {
     Comparator<StoreLink> order =
         Comparator.comparing(StoreLink::isDistrusted)
-            .thenComparingInt(link -> link.hints().mirroredRuns())
+            .thenComparingInt(link -> link.hints().burden())
             .thenComparingLong(link -> Placement.score(link.address, dispatcher.host.hashCode()));
     return deliveries.stream().min(Comparator.comparing(each -> each.link, order)).orElse(null);
   }

@@ -70,6 +70,9 @@ final class StreamWriter {
 
   private boolean relaying;
 
+  /** The relay has just failed. The stores that work must say so before they seem stalled too. */
+  private boolean resending;
+
   /** What was confirmed at the last look, which comes again at this time. */
   private long confirmedEarlier;
 
@@ -146,7 +149,7 @@ final class StreamWriter {
 
   /** Whether its last tick left bytes in the spools, or pages that its stores should have. */
   boolean hasBacklog() {
-    return backlog;
+    return backlog || resending;
   }
 
   /** A long turn fills the page, and goes on in the next. Returns whether the history has more. */
@@ -177,7 +180,8 @@ final class StreamWriter {
    * @param awaited somebody waits for these pages to be confirmed
    */
   void send(boolean awaited, long nowMillis) {
-    boolean pressing = awaited || unconfirmedBytes > shareBytes / PRESSING_PART;
+    boolean pressing = awaited || resending || unconfirmedBytes > shareBytes / PRESSING_PART;
+    resending = false;
     if (pressing) {
       goDirect(nowMillis);
     }
@@ -263,7 +267,6 @@ final class StreamWriter {
   boolean noteLull(StoreLink from, long held, long nowMillis) {
     for (Delivery delivery : deliveries) {
       if (delivery.link == from && isBypassed(delivery)) {
-        delivery.excuse();
         delivery.sent = Math.max(delivery.sent, held);
       }
     }
@@ -273,7 +276,7 @@ final class StreamWriter {
     }
     relay.link.failedToRelay(nowMillis);
     goDirect(nowMillis);
-    backlog = true;
+    resending = true;
     return true;
   }
 

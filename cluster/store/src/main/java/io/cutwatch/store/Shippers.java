@@ -15,7 +15,13 @@ final class Shippers {
   /** Each bound that the hosts pass doubles the store's waits. */
   private static final int[] CROWDS = {16, 192};
 
+  /** A node that has just started checks nothing, but runs cold code and has to catch up. */
+  private static final long COLD_MILLIS = 20_000;
+
+  private static final int BURDEN_WHILE_COLD = 1 << 20;
+
   private final Store store;
+  private final long warmAtMillis;
   private final List<ShipperSession> sessions = new ArrayList<>();
   private final Gathering fromShippers;
   private final Gathering fromPeers;
@@ -28,6 +34,7 @@ final class Shippers {
 
   Shippers(Store store) {
     this.store = store;
+    warmAtMillis = store.clock.millis() + COLD_MILLIS;
     fromShippers = new Gathering(store.thread, store.clock, this::relay);
     fromPeers = new Gathering(store.thread, store.clock, store::flush);
   }
@@ -59,7 +66,9 @@ final class Shippers {
   void hintsChanged() {
     doublings = (int) Arrays.stream(CROWDS).filter(bound -> sessions.size() > bound).count();
     int acknowledgementMillis = Message.Hints.FIRST.acknowledgementMillis() << doublings;
-    var next = new Message.Hints(store.repairer.mirroredRuns().size(), acknowledgementMillis);
+    int coldness = store.clock.millis() < warmAtMillis ? BURDEN_WHILE_COLD : 0;
+    var next =
+        new Message.Hints(store.repairer.mirroredRuns().size() + coldness, acknowledgementMillis);
     shown &= next.equals(hints);
     hints = next;
   }

@@ -119,6 +119,21 @@ class RelayTest {
         .containsExactly(new Message.Positions(List.of(position(2, 0))));
   }
 
+  @Test
+  void aStoreThatHasJustStartedIsMoreBurdenedThanOneThatChecks() {
+    node.ticks(1);
+    int cold = burden();
+    node.store.mirror(RUN, true);
+    node.ticks(200);
+
+    assertThat(burden()).isOne().isLessThan(cold);
+  }
+
+  private int burden() {
+    List<Message.Hints> hints = toShipper.sent(Message.Hints.class);
+    return hints.get(hints.size() - 1).burden();
+  }
+
   private void ship(int number, long epoch, Handling handling) {
     shipper.received(new Message.Pages(List.of(stretch(99, number)), 0, epoch, handling));
   }

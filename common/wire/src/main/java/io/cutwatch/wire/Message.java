@@ -55,10 +55,10 @@ public sealed interface Message {
   /**
    * What a shipper paces itself by. It changes no answer.
    *
-   * @param mirroredRuns how many the store's node reads as they come
+   * @param burden the least burdened store relays. It is mostly how many runs its node checks
    * @param acknowledgementMillis how often the shipper hears from the store, unless it is busy
    */
-  record Hints(int mirroredRuns, int acknowledgementMillis) implements Message {
+  record Hints(int burden, int acknowledgementMillis) implements Message {
     /** Those of a store that mirrors nothing, and has few hosts. */
     public static final Hints FIRST = new Hints(0, 100);
   }

@@ -53,7 +53,7 @@ public final class MessageWriter {
       out.list(m.mirroredRuns(), out::text).list(m.droppedRuns(), out::text);
       out.list(m.surplusGroups(), group -> out.number(group));
     } else if (message instanceof Message.Hints m) {
-      type(MessageType.HINTS).number(m.mirroredRuns()).number(m.acknowledgementMillis());
+      type(MessageType.HINTS).number(m.burden()).number(m.acknowledgementMillis());
     } else if (message instanceof Message.Welcome m) {
       type(MessageType.WELCOME).text(m.cluster()).text(m.member());
     } else if (message instanceof Message.View m) {
