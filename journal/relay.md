@@ -38,6 +38,7 @@ A settled shipper sends its page to one home store, its **relay**. That store ga
 - **A relay was dropped for 30 s at its first lull.** But a racer that pauses reports a lull too. In one soak two of three stores relayed where one should have, probably since a profiler had paused them. It now takes two lulls in 3 s.
 - **The shipper forgot a page as soon as it was confirmed.** With fan-out it had waited until all three had been sent it. When the relay and one other store lost power together, the third had a hole until they returned.
   `SilentHoldersTest` found that. Relayed pages now stay for 0.5 to 1 s more.
+- **A lull excused the store that reported it,** so that a dead relay would not make all three seem silent. But a store with a full disk reports lulls too. Without the excuse, the slowest of 40 simulated worlds turned from three full disks in 750 ms, not 810.
 - **We expected a shipper to gain a quarter.** But the first write of a tick is the one that runs cold. The second and third had found their code in the cache.
 
 `FailingRelayTest` strikes the relay in nine ways, at each of five steps of a page's way. No byte may be confirmed over 0.4 s later than without the fault.
@@ -69,6 +70,7 @@ A shipper's thread took a fifth less. Huge pages alone give 14%, so **the relay 
 It was kept for the fleet, which is the target that counts most. A shipper's peak was 90 MiB in the fleet, and 92 through faults.
 
 **Through faults it was slower, and twice missed 250 ms.** Those two runs, and the worst of the fan-out's, waited most for the machine's host (59, 101 and 36 s, against 2 to 15).
+One likely cause is that a restarted node checks nothing, and so became every host's relay while its code was cold. A store now comes last for its first 20 s. That was not in the race, and its gain is not measured.
 
 Waking the shipper for a finish did not shorten the finish measurably.
 
