@@ -6,7 +6,7 @@ Eight watches had been mended one at a time, each after a tester, a model, had f
 So `measuring/benchmarks/forms` got a correct program for each recipe and form, and plays it through one checker in nine shapes:
 60 processes; ten times the processes, the keys or the age; and 600 processes with three hot keys, no chatter, a lag of 0.5 s between two regions, pages of 2 s, or five restarts a second.
 
-Most forms cost 30 to 150 of effort a change in every shape. Eleven did not, and all but one of those go through a sweep, or build all parts of an `ALL NOT`.
+Most forms cost 30 to 150 of effort a change in every shape. The worst are below. Each goes through a sweep, or builds all parts of an `ALL NOT`.
 Counted effort for each change, with 2,000 operations a second and 100 other messages a second from each process. A play was given up after 3 s of CPU.
 
 | form | before: 60 processes | 600 | after: 60 | 600 |
@@ -59,6 +59,24 @@ Each kind has only its own way to try a start as the last, and to report. A comp
 A comparison as a mere filter on a count's candidates was not built. A selection compares each pair of candidates, where a comparison seeks the other side's intervals by value.
 
 `PrefixCover` stays. Its linking is eight lines, and the rest feeds it starts in the wall clock's order, which `ChainCover` would need too.
+
+## On real nodes
+
+Three nodes and the load shared eight cores of a busy machine, for one play of each row. Every answer was right. The second watch has its own flag, and five matches a second.
+
+| load | messages a second | p99 | the second watch's | cores of the nodes |
+| --- | --- | --- | --- | --- |
+| 50,000 files a second, 5 s of lag | 1,560,000 | 0.28 s | 0.56 s | 2.8 |
+| 50,000 writes a second between freezes | 1,440,000 | 0.11 s | 0.12 s | 1.7 |
+| up to 50 schema changes a second | 1,490,000 | 0.14 s | 0.09 s | 1.4 |
+| 50,000 fenced writes a second on three keys | 1,440,000 | 0.37 s | 0.48 s | 2.6 |
+| 10,000 files a second, 30 s of lag | 320,000 | 0.20 s | 0.45 s | 1.3 |
+| 5,000 partitions that move | 290,000 | 0.81 s | 0.17 s | 0.9 |
+
+A hung holder, with 8,000 detections a second, had a p99 of 30, 31 and 3.6 s in three plays, and 16 s on the code before these changes. An idle machine had given 1.0 s.
+A detection takes about 70 µs in one thread, but a racer used 300 µs and more. The guess is that the code stays long in the profiling tier, where four threads share its counters. That was not shown.
+
+No load was played for ten minutes, nor with a lag of minutes.
 
 ## What failed, and wrong guesses
 

@@ -68,5 +68,5 @@ A process that hangs with 1,000 locks makes each later turn a detection, and the
 
 - Without `HOLDS`, a process that gets two permits shows one interval, so the guess loses the second. With 200 permits among 600 processes that is common, and a turn costs eight times as much.
 - `PrefixCover` is still a third cover. It is 88 lines, keeps nothing between sweeps, and takes intervals in the wall clock's order, which the others cannot.
-- `PairSweep` still repeats `Sweep`. The two order their starts differently, so one sweep would change which match some watches report.
+- `PairSweep` repeated `Sweep` until [the two were merged](every-form.md#one-sweep).
 - The cover, with its tables, is about 200 lines longer than the two that it replaces.

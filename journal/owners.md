@@ -45,5 +45,5 @@ Three real nodes and the load shared eight idle cores, for one play of each row.
 ## What is left
 
 - Half a second of that delay is the rule of [outages](outages.md): every host must have shown that it started no namesake, and a shipper is given so long to find one.
-- A watch with a second variable, as in `wanted[$k]@$a`, still builds all parts at each try. So does a scout for a new key, and each key of a worker that stays down for longer than `FOR`.
+- A watch with a second variable, as in `wanted[$k]@$a`, built all parts at each try until [later](every-form.md). A scout still does for a new key, and each key of a worker that stays down for longer than `FOR`.
 - A match, or a vacancy that nearly is one, costs a few tries of all parts.
