@@ -2,7 +2,7 @@
 
 **Problem.** Shards took three quarters of the checker's time in the fleet. Each racer may take 430 ns a message in all, so the aim for a replay was 300.
 
-**Result.** The shards' counted effort halved, and their time fell by a quarter to three tenths. The aim is missed twofold. What is left is [flat](#what-stands-in-the-way).
+**Result.** The shards' counted effort halved, and their time fell by a quarter to three tenths side by side on a busy machine. [On an idle one](#in-turns-on-new-recordings) the gain was less, and within the noise. The aim is missed twofold. What is left is [flat](#what-stands-in-the-way).
 
 Figures are ns for each message unless named. The fleet is one recording of 102M messages, with 1,426 matches, and every whole replay gave its answers.
 
@@ -54,6 +54,18 @@ These are CPU, from sampled stacks, with five steps a tick.
 | and on other threads: the collector; the compilers | | 48; 95 | 38; 92 |
 
 A turn that finds little to do costs 5 to 10 µs, since all that it touches has left the cache. The thread allocates 130 bytes a message, of which changes and their keys are a ninth.
+
+### In turns, on new recordings
+
+The two versions took turns, three times, on a machine of 32 cores that ran nothing else, with eight replays at a time. All gave the recorded answers. Figures are CPU of the checker's thread, warm-up included.
+The host took cores away during the first and third runs of "before", in brackets, so only its second compares. That one lies within the range of "after".
+
+| replay | before | after | effort: before; after |
+| --- | --- | --- | --- |
+| the fleet, five steps a tick | (953); 703; (915) | 609; 758; 544 | 19.0; 10.6 |
+| the fleet, one step | (787); 582; (736) | 532; 590; 521 | 15.4; 10.4 |
+| `big` | (416); 318; (403) | 290; 351; 274 | 8.7; 5.9 |
+| standard | (272); 178; (273) | 187; 206; 177 | 4.1; 3.1 |
 
 ## What each change gained
 
@@ -109,7 +121,7 @@ CPU of the checker's thread, with one step a tick, in two rounds of four replays
 | with profiles of branches and types | 549; 562 | 326; 318 |
 | with both | 529; 562 | 312; 319 |
 
-So they cost the checker 5 to 11%. They stay: profiles cannot be switched on for one package, and [in soaks](checker-cost.md) they made the other threads dearer and the checkers no cheaper. That was not measured again.
+So they cost the checker 5 to 11%. On the idle machine, with the warm-up, it was 2 to 7% in the fleet, and the default inlining added 230 to 300 for the compiler. They stay: profiles cannot be switched on for one package, and [in soaks](checker-cost.md) they made the other threads dearer and the checkers no cheaper. That was not measured again.
 
 ## What stands in the way
 
