@@ -94,3 +94,4 @@ A step has a cost for each process and watch. A replay of the fleet took 750 ns 
 
 On the standard load with 60 shippers on one machine, that gained nothing, presumably since their pages come together anyway. Waits of 0, 6 and 12 ms took 1.90 cores each, and the median delay rose from 55 to 59 and 65 ms.
 So `Gathering` waits only from about 125 hosts up: until the pages pause for 3 ms, and for 15 ms at most.
+**Its gain on real nodes is not measured.** Two tries with 100 shippers ran on cores too crowded to compare.
