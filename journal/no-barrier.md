@@ -47,6 +47,8 @@ Over the whole run the shards were balanced, at 1.1 to 2.8 units a message, but 
 
 **Another.** Cores in use were taken for speed. The shards' own time rose by up to 8% in the same runs, with the same counted effort, and took back most of the gain on four cores. The cause was not found.
 
+**It also showed a fault.** A wide proof that began while its history was confirmed but not yet taken in gave needless bounds for clocks. It now waits for that history.
+
 ## What lost
 
 | tried | result |
@@ -65,6 +67,9 @@ With four steps a tick, the closed cut took about 50, to follow missing pages th
 
 With one step a tick, all that follows the encoder takes 76 in the fleet, where the aim was 55: sorting by sender 17, the hearers' rows 15, handing out changes 15, listing rows 14, blocks and summaries 8, and the tally 7.
 The standard load's takes about 48. Both are from single runs.
+
+**Small steps got dearer.** With five steps a tick, all outside the shards took 235 before and 282 afterwards, in one pair of sampled runs. With one step they were about equal.
+That includes [the copying of pieces](one-way-in.md), and the two were not told apart. None of the figures here is from an idle machine.
 
 ## What is left
 
