@@ -151,6 +151,7 @@ public final class Proof {
       }
       if (isWide() && hasPastAtHand()) {
         awaitedReading = true;
+        effort.spend(thresholds.turnEffort()); // Or reading could wait for this watch meanwhile.
         return true;
       }
     } while (redoesBounds());
