@@ -70,7 +70,8 @@ A shipper's thread took a fifth less. Huge pages alone give 14%, so **the relay 
 It was kept for the fleet, which is the target that counts most. A shipper's peak was 90 MiB in the fleet, and 92 through faults.
 
 **Through faults it was slower, and twice missed 250 ms.** Those two runs, and the worst of the fan-out's, waited most for the machine's host (59, 101 and 36 s, against 2 to 15).
-One likely cause is that a restarted node checks nothing, and so became every host's relay while its code was cold. A store now comes last for its first 20 s. That was not in the race, and its gain is not measured.
+One likely cause is that a restarted node checks nothing, and so became every host's relay while its code was cold. A store now comes last for its first 20 s. That was not in the race. One later pair of runs, with 24 hosts at `--scale 0.4` on eight cores of a crowded machine,
+had a p99 of 371 ms without it and 210 with it, and at most 500 and 332. Commits were slower in the first run too, so that is only a hint.
 
 Waking the shipper for a finish did not shorten the finish measurably.
 
