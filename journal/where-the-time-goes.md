@@ -162,3 +162,6 @@ alert in the clear, so a shipper may be giving up a slow handshake. That was not
 
 A host now sends one frame to one store, a checker that is behind reads as a live one does, and the next pass is encoded beside the shards. Does the fleet
 still fall behind on nodes of 4 cores, with TLS and a real round trip, and does it get through its first trim? It takes the same cluster.
+
+That run was split in two, and was behind for its first 80 s. Matching has since become cheaper, a split needs a lasting overload, and the first racer gathers a tick. Does the
+fleet now hold from its start, with which spread, and does it in more than one run?
