@@ -258,6 +258,7 @@ their file names.
 - [In a flood, the `commit` stage read too long](commit-stage-reads-too-long.md)
 - [A container's own boot id passed for a reboot](container-boot-id-taken-for-reboot.md)
 - [A count's match depended on when it was checked](count-from-start-differs.md)
+- [A count missed an outage across a restart](count-misses-outage-across-restart.md)
 - [The manual promised more of a count under `FOR` than the language means](count-under-for-needs-the-same-processes.md)
 - [A count missed an outage in which a process moved away and back](counted-outage-missed-after-move.md)
 - [`AT LEAST` beside `ALL` reported one instance several times](counted-watch-reports-one-instance-twice.md)
