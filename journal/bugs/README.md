@@ -268,6 +268,7 @@ their file names.
 - [A voter sent its snapshot unchecked](damaged-snapshot-is-sent.md)
 - [A damaged snapshot was copied to a new voter](damaged-snapshot-spreads.md)
 - [What a death began before a re-arming belonged to neither arming](death-before-a-rearming-lost.md)
+- [`DeathsTest` expected a gap for a match that was still waiting](deaths-test-expects-a-gap-too-soon.md)
 - [A run that fitted the heap was given up as too large](declared-flags-give-up-a-run.md)
 - [Deleting a run made `open` throw in processes that still used its name](delete-crashes-starting-processes.md)
 - [A history whose backlog was deleted stayed late for ever](deleted-backlog-late-for-ever.md)

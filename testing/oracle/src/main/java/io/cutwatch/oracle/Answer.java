@@ -70,6 +70,30 @@ public final class Answer {
         .findFirst();
   }
 
+  /**
+   * For a match of another answer: those of these processes whose interval in it is open and, as
+   * this answer times the same intervals, has yet to last long enough.
+   */
+  public List<String> tooShortSoFar(Match match, Set<String> processes) {
+    List<Interval> cut = match.cut().values().stream().map(each -> timedHere(match, each)).toList();
+    return cut.stream()
+        .filter(own -> own.isOpen() && processes.contains(own.process()))
+        .filter(
+            own ->
+                own.endsTooSoonIn(cut, watch)
+                    || cut.stream().anyMatch(other -> own.endsTooLongBefore(other, watch)))
+        .map(Interval::process)
+        .toList();
+  }
+
+  private Interval timedHere(Match match, Interval interval) {
+    return candidates(match, interval.process()).stream()
+        .filter(own -> own.number() == interval.number())
+        .filter(own -> own.gaugesDied() == interval.gaugesDied())
+        .findAny()
+        .orElse(interval);
+  }
+
   /** The verdict once all of the scenario has been checked. */
   public Verdict verdict() {
     if (!matches.isEmpty()) {

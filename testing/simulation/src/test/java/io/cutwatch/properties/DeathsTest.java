@@ -10,6 +10,7 @@ import io.cutwatch.model.RunFacts;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.oracle.Answer;
 import io.cutwatch.oracle.Claim;
+import io.cutwatch.oracle.FlagId;
 import io.cutwatch.oracle.Interval;
 import io.cutwatch.oracle.Match;
 import io.cutwatch.oracle.Oracle;
@@ -30,12 +31,15 @@ import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Live processes are killed, often while no shipper looks. A match is reported if it is certain, is
- * a gap if it depends on an unseen stretch and is no takeover, and is otherwise ruled out.
+ * a gap if it depends on an unseen stretch and is no takeover, and is otherwise ruled out. One that
+ * an unfinished history may yet decide waits for that history, which is then the gap.
  */
 @Tag("slow")
 class DeathsTest {
@@ -111,6 +115,85 @@ class DeathsTest {
         });
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void anOutageThatAnUnfinishedHistoryMayYetProveWaitsForIt(StampKind kind) {
+    Trial unfinished = new Trial(outageAcrossADeath(new Step.Send("seen"), 1_000_000), kind);
+    unfinished.run(1);
+    unfinished.runTrimmed(1);
+    assertThat(unfinished.found).isEmpty();
+    assertThat(gaps.sum()).isZero();
+
+    Trial seenAgain = new Trial(outageAcrossADeath(new Step.Send("seen"), 1_500_000), kind);
+    seenAgain.run(1);
+    assertThat(seenAgain.found).hasSize(1);
+    assertThat(gaps.sum()).isZero();
+
+    Trial ended = new Trial(outageAcrossADeath(new Step.End(), 1_000_000), kind);
+    ended.run(1);
+    assertThat(ended.found).isEmpty();
+    assertThat(gaps.sum()).isOne();
+  }
+
+  /** The half second before b opens counts only if a lived through it, which nobody saw. */
+  private static Scenario outageAcrossADeath(Step.Op lastOfB, long micros) {
+    Watch outage = new Watch("outage", List.of(leader(true, "a"), leader(true, "b")), null, null);
+    return new Scenario(
+        List.of(
+            opening("a", 500_000),
+            opening("b", 1_000_000),
+            new Step("b", lastOfB, micros),
+            new Step("a", new Step.Restart(), 4_000_000L)),
+        List.of(outage.withLimits(null, 500_000L, false, null)));
+  }
+
+  @Test
+  void aTakeoverIsNoGapIfItsBaseKnewEveryProcess() {
+    assertThat(gapsOfATrimmedTakeover(List.of("a", "b", "c"))).noneMatch(Gap::lost);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a base keeps no receives, so the dead process may have heard of the start",
+      withExceptions = AssertionError.class)
+  void aTakeoverIsNoGapIfItWasTrimmedBeforeAThirdProcessCame() {
+    assertThat(gapsOfATrimmedTakeover(List.of("a", "b"))).noneMatch(Gap::lost);
+  }
+
+  /** The first base is made of these processes' histories. */
+  private static List<Gap> gapsOfATrimmedTakeover(List<String> early) {
+    List<Watch.Term> terms = List.of(leader(true, "a"), leader(false, "b"), leader(true, "c"));
+    var scenario =
+        new Scenario(
+            List.of(
+                opening("a", 50_000),
+                opening("b", 100_000),
+                opening("c", 100_000),
+                new Step("b", new Step.SetFlag(new FlagId("leader", null), true), 100_000L),
+                new Step("a", new Step.Restart(), 350_000L)),
+            List.of(new Watch("takeover", terms, null, null).withLimits(null, null, true, null)));
+    var recording = new Recording(scenario, StampKind.DIRECT, KILLS);
+    var host = new TrimmingHost(Seeds.random(1), scenario, recording, detection -> {});
+    List<RunFacts> facts = Runs.facts(recording);
+    host.tell(facts.get(0));
+    Judge.watches(scenario).forEach(host::addWatch);
+    Map<Long, Long> lengths = new HashMap<>();
+    recording.histories().stream()
+        .filter(history -> early.contains(history.process()))
+        .forEach(history -> lengths.put(history.id(), (long) history.bytes().length));
+    host.playRounds(List.of(lengths, lengths));
+    host.finish(facts.get(2));
+    return host.conclusions("takeover").stream().flatMap(share -> share.gaps().stream()).toList();
+  }
+
+  private static Watch.Term leader(boolean negated, String process) {
+    return new Watch.Term(false, negated, "leader", null, process);
+  }
+
+  private static Step opening(String process, long micros) {
+    return new Step(process, new Step.Send("opens " + process), micros);
+  }
+
   /** Every process ends, so only an unseen death leaves it open how long one lived. */
   private static Scenario withOutages(long seed, Shape shape) {
     Scenario plain = WithOutages.withShortLives(Scenarios.generate(seed, shape), seed);
@@ -142,7 +225,7 @@ class DeathsTest {
       boolean message = step.op() instanceof Step.Send || step.op() instanceof Step.Receive;
       // A live process has a time from its opening.
       if (opened.add(step.process())) {
-        steps.add(new Step(step.process(), new Step.Send("opens " + step.process()), tick + skew));
+        steps.add(opening(step.process(), tick + skew));
       }
       if (message && random.nextInt(shape.steps()) < 6) {
         steps.add(new Step(step.process(), new Step.Restart(), tick * steps.size() + skew));
@@ -189,10 +272,7 @@ class DeathsTest {
       facts.subList(1, facts.size()).forEach(host::tell);
       host.settle();
       for (Watch watch : scenario.watches()) {
-        assertThat(missed(watch)).as("missed by %s", watch.name()).isEmpty();
-        assertThat(hasUnseenDeath(List.of(host.conclusion(watch.name()))))
-            .as("whether %s has a gap", watch.name())
-            .isEqualTo(dependsOnADeath(watch));
+        requireAnswerOfOracle(watch, List.of(host.conclusion(watch.name())));
       }
       found.values().stream().filter(Verifier::isUnsettled).limit(5).forEach(this::settle);
     }
@@ -208,10 +288,7 @@ class DeathsTest {
       host.play(0, scenario.steps().size(), 12);
       host.finish(facts.get(2));
       for (Watch watch : scenario.watches()) {
-        assertThat(missed(watch)).as("missed by %s", watch.name()).isEmpty();
-        assertThat(hasUnseenDeath(host.conclusions(watch.name())))
-            .as("whether %s has a gap", watch.name())
-            .isEqualTo(dependsOnADeath(watch));
+        requireAnswerOfOracle(watch, host.conclusions(watch.name()));
       }
     }
 
@@ -281,8 +358,23 @@ class DeathsTest {
           .toList();
     }
 
-    private boolean dependsOnADeath(Watch watch) {
-      return !earliest(certain.get(watch.name())).equals(earliest(possible.get(watch.name())));
+    private void requireAnswerOfOracle(Watch watch, List<Conclusion> shares) {
+      assertThat(missed(watch)).as("missed by %s", watch.name()).isEmpty();
+      Answer sure = certain.get(watch.name());
+      Map<Object, List<Integer>> undecided = earliest(possible.get(watch.name()));
+      Map<Object, List<Integer>> decided = earliest(sure);
+      for (Match match : possible.get(watch.name()).matches()) {
+        List<String> awaited = sure.tooShortSoFar(match, scenario.unfinished());
+        if (!awaited.isEmpty() && !decided.containsKey(match.instance())) {
+          undecided.remove(match.instance());
+          assertThat(shares.stream().flatMap(share -> share.gaps().stream()).map(Gap::process))
+              .as("whom %s waits for", watch.name())
+              .containsAll(awaited);
+        }
+      }
+      assertThat(hasUnseenDeath(shares))
+          .as("whether %s has a gap", watch.name())
+          .isEqualTo(!decided.equals(undecided));
     }
 
     private static Map<Object, List<Integer>> earliest(Answer answer) {
