@@ -165,3 +165,5 @@ still fall behind on nodes of 4 cores, with TLS and a real round trip, and does 
 
 That run was split in two, and was behind for its first 80 s. Matching has since become cheaper, a split needs a lasting overload, and the first racer gathers a tick. Does the
 fleet now hold from its start, with which spread, and does it in more than one run?
+
+One of those three runs was 26 s behind, with three times the usual time in matching, and no replay of its seed shows that. What do its racers' stacks say?
