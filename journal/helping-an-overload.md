@@ -37,7 +37,7 @@ Those rules had been played only on made-up health. Real runs showed these fault
 | Six nodes of one core, with busy loops on the racers' | One racer was replaced after 16 s, and the other never. A spare node also stores, which probably left it too little idle | All of its cores compare with all of the racer's. A late answer does not start the probation again |
 | The fleet on ten machines, with those changes | The racers were 1 to 5 s behind after bursts. The run was split, was up to 11 s late for 25 s, and then kept up on four checkers of 2 cores each, for good | One burst can spoil two periods, so it takes three, or half a minute without gain. A split is called off if its donor catches up by itself. Not played there again |
 
-With all those changes, [`fault.py`](../measuring/benchmarks/fault.py) was run once for each of two cases, on eight cores of a busy machine. Every answer was right.
+With all those changes, `fault.py` was run once for each of two cases, on eight cores of a busy machine. Every answer was right.
 
 | case | longest delay | level again after | median before; after |
 | --- | --- | --- | --- |

@@ -160,10 +160,72 @@ alert in the clear, so a shipper may be giving up a slow handshake. That was not
 
 ## With one way of reading
 
-A host now sends one frame to one store, a checker that is behind reads as a live one does, and the next pass is encoded beside the shards. Does the fleet
-still fall behind on nodes of 4 cores, with TLS and a real round trip, and does it get through its first trim? It takes the same cluster.
+A host now [sends one frame to one store](relay.md), a checker that is behind [reads as a live one does](one-way-in.md), and the next pass is
+[encoded beside the shards](no-barrier.md). Does the fleet still fall behind on nodes of 4 cores, with TLS and a real round trip, and does it get through its first trim?
+It takes the same cluster. The first run raised a second question: does it hold from its start, and in more than one run? One of the next three raised a third: why was it 26 s behind?
 
-That run was split in two, and was behind for its first 80 s. Matching has since become cheaper, a split needs a lasting overload, and the first racer gathers a tick. Does the
-fleet now hold from its start, with which spread, and does it in more than one run?
+Each row is one run of 80 s after 40. The last had 60 s, and a recording of the nodes' stacks in place of `--profile`. They took three clusters, whose processors differed.
+**Every run reached its verdicts, and every answer was right.**
 
-One of those three runs was 26 s behind, with three times the usual time in matching, and no replay of its seed shows that. What do its racers' stacks say?
+| build | seed | cores: nodes + shippers | times the limit | nodes over 1.5 cores | traffic | largest node, GiB | delay in ms at 50, 99 and 100% |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `cc3b9cf6` | 4103 | 8.9 + 3.1 | 7 | 4 | 0.32 | 2.0 | 775; 10,291; 11,194 |
+| `92215649` | 4103 | 6.9 + 2.7 | 6 | 3 | 0.24 | 1.8 | 192; 1,444; 1,972 |
+| the same | 4104 | 8.4 + 2.8 | 7 | 3 | 0.34 | 1.8 | 10,422; 25,660; 26,076 |
+| the same | 4105 | 7.8 + 3.4 | 7 | 3 | 0.30 | 2.1 | 1,347; 5,241; 5,824 |
+| the same | 4104 again | 5.7 + 2.3 | 5 | 2 | 0.23 | 1.4 | 143; 1,524; 1,774 |
+
+These are the three profiled runs of `92215649`. Parts under 1% are in the rest.
+
+| a detection's stages, in ms at 50, 90, 99 and 100% | spool | sync | causes | search | commit |
+| --- | --- | --- | --- | --- | --- |
+| 4103 | 25, 46, 52, 514 | 12, 23, 44, 66 | 80, 617, 1,335, 1,876 | 27, 64, 110, 142 | 22, 56, 121, 380 |
+| 4104, of the detections that were not far behind | 24, 44, 67, 906 | 11, 23, 42, 65 | 425, 1,357, 1,888, 1,929 | 22, 46, 86, 126 | 18, 37, 59, 80 |
+| 4105, likewise | 25, 49, 917, 1,368 | 18, 36, 81, 165 | 530, 1,459, 1,888, 1,967 | 32, 78, 167, 266 | 40, 105, 249, 342 |
+
+| machines, in cores of their four | computing | in the kernel | waiting for a disk | stolen | idle | the node's threads that waited for a core |
+| --- | --- | --- | --- | --- | --- | --- |
+| the three busiest of each run | 1.0 to 2.3 | 0.5 to 0.9 | under 0.1 | 0 to 1.4 | 0.7 to 1.9 | 0.5 to 2.4 |
+| the three others | 0.3 to 0.7 | 0.4 to 0.6 | under 0.2 | 0.1 to 2.4 | 0.5 to 3.1 | 0.1 to 1.2 |
+
+| part, in ns a message | 4103 | 4104 | 4105 |
+| --- | --- | --- | --- |
+| the store's thread, with the kernel and TLS | 653 | 703 | 865 |
+| the store's disk threads | 122 | 59 | 149 |
+| checkers: the index, with decoding | 1,175 | 824 | 883 |
+| checkers: matching, searches and scratch | 735 | 1,520 | 603 |
+| checkers: the kernel | 379 | 399 | 326 |
+| GC | 329 | 445 | 370 |
+| JIT | 139 | 231 | 312 |
+| the ledger, HTTP and the rest | 1,087 | 1,445 | 1,690 |
+| **the nodes** | **4,618** | **5,624** | **5,196** |
+| **the shippers** | **1,783** | **1,866** | **2,248** |
+
+### What it says
+
+1. **The collapse is gone, and the targets are far off.** Each run ended with a median under a second, even the one that was 26 s behind. The nodes take more than before, since they now check all of the load.
+2. **The racers are busy, and no longer wait.** A checker's thread waits under 0.1 of its time for the store, and as little for a step's slowest task. Its threads wait for a core instead. So removing further barriers
+   would gain little here: give each less to do.
+3. **The tail is the bursts.** In the last run a racer took 1.4 to 1.8 cores more than a node that only stores, which is 950 to 1,200 ns a message. With three cores for that, it takes in about 3M messages a second, and a burst brings 7.5M. That alone gives the p99 of 1.5 s.
+   Either a message must cost under half as much, or the nodes that idle must share the burst.
+4. **The profile is flat.** In the last run, shards were 53% of the first racer's samples, encoding 18% and taking pages in 7%. No method of matching had a tenth by itself.
+5. **The last ones.** The hosts stole up to 1.4 cores from a checking machine with seed 4105, whose delay was the second worst.
+6. **The run that was 26 s behind is not explained.** It found no plant for its first minute, and matching took over twice its usual time, a sixth of it in the code that reads conditions and matches names.
+   Neither a second run of that seed nor three replays of it showed that.
+
+**A wrong guess.** A pool forgets which of its watches admit each process whenever one joins, and works that out by matching names. But no watch joins in the fleet, and it took under 1% of each replay. The change was not kept.
+
+### The standard load
+
+`soak --transport memory --shippers 60 --pairs 0 --seed 9127`, on 32 idle cores with no TLS. The builds took turns, three times, and every answer was right.
+
+| | `2463798b` | `92215649` |
+| --- | --- | --- |
+| 20 s after 30: cores | 1.68; 1.59; 1.68 | 1.58; 1.69; 1.71 |
+| of which the shippers | 0.53; 0.53; 0.52 | 0.46; 0.50; 0.48 |
+| p99, ms | 81; 79; 82 | 79; 79; 79 |
+| with `--faults nodes`, 40 s after 20: cores | 3.76; 3.63; 4.41 | 3.51; 3.28; 3.78 |
+| p99, ms | 136; 143; 125 | 159; 225; 157 |
+| longest delay, ms | 333; 260; 284 | 412; 388; 334 |
+
+So these changes gained this load nothing but a tenth of the shippers' CPU. Through faults its delay is longer, though within the target of 250 ms.

@@ -14,7 +14,7 @@ rises. Whoever has read the rise has then read the doubt, and an open interval w
 
 **A second fix.** The hazard first covered only the sender's own intervals. It now covers any end in the signal's past: of
 each sender's signals that some start may follow, it takes the last, and searches that one's cone. An open interval waits if that cone has
-records of its process that have yet to arrive. A second reader found that we had left that case out.
+records of its process that have yet to arrive. A second reader, who was a model, found that we had left that case out.
 
 **A limit.** A checker that has both intervals but not yet the signal reports the match. It then has the very records of
 [a run with no such signal](stamp-that-does-not-fit-false-alarm.md), whose match is real. A gap will not do, since it would
