@@ -239,8 +239,8 @@ public final class Network implements ChangeListener {
       surroundings.warn(
           "bytes from "
               + remote
-              + " have no stamp, and are doubts: it has no agent, or a proxy or a block of UDP is"
-              + " in the way. No further peer is named");
+              + " have no stamp, and are doubts: it has no agent, a proxy or a block of UDP is in"
+              + " the way, or one end stalled as they connected. No further peer is named");
     }
   }
 }

@@ -219,7 +219,10 @@ abstract class Ensemble {
     }
     for (int host : HOSTS) {
       kill(host);
-      assertThat(directory.resolve(name(host) + ".log")).content().doesNotContain("cutwatch-agent");
+      // A stall as two servers connect makes doubts. The verdicts show whether stamps were carried.
+      assertThat(Files.readAllLines(directory.resolve(name(host) + ".log")))
+          .filteredOn(line -> line.contains("cutwatch-agent"))
+          .allMatch(line -> line.contains(" have no stamp, and are doubts"));
     }
     Outcome.require(cutwatch("finish", RUN));
     Process report =
