@@ -91,3 +91,16 @@ No load was played for ten minutes, nor with a lag of minutes.
 - A restart still proposes every key of a count with `NOT` or `AT MOST`. A holder that has a namesake is no witness.
 - A proof across a lag scans all that both regions received since the last such proof. Stopping its forward side once the cone had borrowed a scan took the longest from 2.0 to 1.7 million of effort, with the same CPU time, and was dropped.
 - A deadlock's waiter asks about each holder of its row of which it has not heard, and among more processes news takes longer.
+
+## Three loads on real processes
+
+The loads ran side by side, each on ten cores of an idle machine, and the builds took turns three times. Every answer was right. Figures are p99 in seconds, and those in brackets are of runs that lost CPU to the machine's host.
+
+| load | `2463798b` | `91938919` |
+| --- | --- | --- |
+| one fault that gives 8,000 detections a second | (15.3); 0.32; 0.30 | (3.1); 0.29; (1.9) |
+| 5,000 partitions that must have owners | (0.78); 0.69; 0.70 | (0.72); 0.68; (0.80) |
+| consumers that lag by 30 s | 0.11; 0.08; 0.06 | 0.09; 0.07; 0.10 |
+| a cheap watch beside those | 0.26; 0.19; 0.13 | 0.27; 0.28; 0.32 |
+
+So these three gained nothing, and the last row is worse. The flood keeps up only while it has its cores.
