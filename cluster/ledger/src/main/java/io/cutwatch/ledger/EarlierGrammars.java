@@ -51,6 +51,7 @@ final class EarlierGrammars {
   private static boolean isNewerThanVersion6(Condition condition, String text) {
     return condition.looksIntoKeys()
         || condition.hasGauges()
+        || condition.hasOnce()
         || condition.terms().stream()
             .anyMatch(term -> term.countsHolds() || term.process() instanceof AllBut)
         || PARTS_OR_OFFSET.matcher(QUOTED.matcher(text).replaceAll("q")).find();

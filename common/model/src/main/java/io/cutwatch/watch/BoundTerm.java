@@ -29,7 +29,9 @@ record BoundTerm(Term form, List<Side> sides) {
       var left = new Term(false, term.flag(), term.key(), term.process());
       var mirror =
           new GaugeComparison(comparison.relation().mirrored(), left, -comparison.constant());
-      spellings.add(new Term(term.negated(), other.flag(), other.key(), other.process(), mirror));
+      spellings.add(
+          new Term(
+              term.negated(), other.flag(), other.key(), other.process(), mirror, term.once()));
     }
     return spellings.stream()
         .map(
@@ -60,7 +62,8 @@ record BoundTerm(Term form, List<Side> sides) {
         term.flag(),
         term.key() == null || term.key() instanceof Glob ? term.key() : BLANK,
         isSingle(term.process()) ? BLANK : term.process(),
-        comparison);
+        comparison,
+        term.once());
   }
 
   private static boolean isSingle(Operand process) {

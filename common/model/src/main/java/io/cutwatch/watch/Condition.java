@@ -109,6 +109,10 @@ public record Condition(
     return terms.stream().anyMatch(term -> term.comparison() != null);
   }
 
+  public boolean hasOnce() {
+    return terms.stream().anyMatch(Term::once);
+  }
+
   public Condition withTerms(List<Term> others) {
     return new Condition(
         others, differences, restrictions, exclusions, orders, withinMicros, forMicros, whileAlive);

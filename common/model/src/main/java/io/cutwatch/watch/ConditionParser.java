@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  * condition = conjunct { AND conjunct } { WITHIN duration | FOR duration | WHILE ALIVE }
  * conjunct  = term  |  variable "!=" operand  |  variable IN glob
  *           | variable [ offset ] order ( number | variable [ offset ] )
- * term      = [ NOT ] flag "@" operand [ relation ( number | flag "@" operand [ offset ] ) ]
- *           | ( ALL | AT LEAST count | AT MOST count ) [ NOT ] flag "@" glob [ relation number ]
+ * term      = [ NOT ] [ ONCE ] flag "@" operand [ relation ( number | flag "@" operand [ offset ] ) ]
+ *           | ( ALL | AT LEAST count | AT MOST count ) [ NOT ] [ ONCE ] flag "@" glob [ relation number ]
  *           | ( AT LEAST count HOLDS | TWICE ) ( flag | name "[*]" ) "@" glob
  * flag      = name [ "[" operand { "," operand } "]" ]
  * order     = "&lt;" | "&lt;=" | "&gt;" | "&gt;="
@@ -265,13 +265,43 @@ public final class ConditionParser {
     if (negated) {
       checkNegation(quantifier);
     }
+    boolean once = takeBeforeFlag("once");
+    if (once) {
+      checkOnce(quantifier);
+    }
     if (takeBeforeFlag("holds")) {
       throw cursor.error("HOLDS comes straight after AT LEAST and its count");
     }
     Term plain = flagAt(quantifier);
     boolean atMost = plain.process() instanceof AllBut;
     return new Term(
-        negated != atMost, plain.flag(), plain.key(), plain.process(), gaugeComparison(quantifier));
+        negated != atMost,
+        plain.flag(),
+        plain.key(),
+        plain.process(),
+        gaugeComparison(quantifier),
+        once);
+  }
+
+  private void checkOnce(@Nullable Quantifier before) {
+    if (before != null && before.countsHolds) {
+      throw cursor.error("ONCE has no holds to count; for holds that never end, write TWICE alone");
+    }
+    int start = cursor.position();
+    Quantifier after = quantifier();
+    String refusal = null;
+    if (after != null) {
+      refusal = after.keyword + " goes before ONCE, as in ALL ONCE ready@worker-*";
+    } else if (takeKeyword("not")) {
+      refusal =
+          "ONCE NOT always holds, since every flag starts false; for \"never yet\" write NOT ONCE";
+    } else if (takeBeforeFlag("once")) {
+      refusal = "ONCE is given twice";
+    }
+    cursor.moveTo(start);
+    if (refusal != null) {
+      throw cursor.error(refusal);
+    }
   }
 
   private void checkNegation(@Nullable Quantifier before) {

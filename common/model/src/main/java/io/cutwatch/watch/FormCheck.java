@@ -19,6 +19,9 @@ final class FormCheck {
     if (terms.stream().anyMatch(Term::countsHolds)) {
       checkHolds(terms);
     }
+    if (condition.hasOnce()) {
+      throw new BadInputException("ONCE cannot be checked yet");
+    }
     checkKeys(condition);
     if (terms.stream().filter(Term::counts).count() > ConditionParser.MAX_AT_LEAST) {
       throw new BadInputException(

@@ -5,23 +5,38 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * {@code [quantifier] [NOT] flag[key]@process [comparison]}. The process is a {@link Glob} under
- * ALL, an {@link AtLeast} under AT LEAST and TWICE, and an {@link AllBut} under AT MOST.
+ * {@code [quantifier] [NOT] [ONCE] flag[key]@process [comparison]}. The process is a {@link Glob}
+ * under ALL, an {@link AtLeast} under AT LEAST and TWICE, and an {@link AllBut} under AT MOST.
  *
  * @param negated under AT MOST, the opposite of what the watch writes
  * @param key a {@link Name}, a {@link Variable}, {@link KeyParts}, or {@link Glob#ANY} for {@code
  *     [*]}
  * @param comparison null unless {@code flag} names a gauge
+ * @param once the flag or comparison counts from its first rise for ever. NOT applies after that
  */
 public record Term(
     boolean negated,
     String flag,
     @Nullable Operand key,
     Operand process,
-    @Nullable GaugeComparison comparison) {
+    @Nullable GaugeComparison comparison,
+    boolean once) {
+
+  public Term(
+      boolean negated,
+      String flag,
+      @Nullable Operand key,
+      Operand process,
+      @Nullable GaugeComparison comparison) {
+    this(negated, flag, key, process, comparison, false);
+  }
 
   public Term(boolean negated, String flag, @Nullable Operand key, Operand process) {
     this(negated, flag, key, process, null);
+  }
+
+  public Term withOnce(boolean other) {
+    return new Term(negated, flag, key, process, comparison, other);
   }
 
   /** Whether some instance of its watch puts the term on this process. */
@@ -109,6 +124,7 @@ public record Term(
         + (process instanceof AtLeast some ? some.quantifier() : "")
         + (process instanceof AllBut most ? "AT MOST " + most.count() + " " : "")
         + (negated != (process instanceof AllBut) ? "NOT " : "")
+        + (once ? "ONCE " : "")
         + spellFlag()
         + "@"
         + process
