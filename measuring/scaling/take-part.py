@@ -8,6 +8,7 @@ and 7600. CUTWATCH_CREDENTIAL must name the same credential everywhere.
     take-part.py --name db1 --nodes db1,db2,db3 --hosts app1,app2,app3 --results 6m -- --rate 6000000
 """
 import argparse
+import hashlib
 import json
 import os
 import signal
@@ -81,10 +82,41 @@ def start_servers(options: argparse.Namespace, stack: ExitStack) -> None:
     stack.enter_context(running([options.cutwatch, *agent], options.results / "agent.log"))
 
 
+def fingerprint(options: argparse.Namespace) -> bytes:
+    """Tells this soak from an earlier one of the same first host, in which this machine has no part."""
+    return hashlib.sha256(repr((options.nodes, options.hosts, options.soak)).encode()).digest()
+
+
+def meet_leader(options: argparse.Namespace) -> socket.socket:
+    deadline = time.monotonic() + PATIENCE_SECONDS
+    while time.monotonic() < deadline:
+        leader = connect(options.hosts[0], MEETING_PORT)
+        with suppress(ConnectionError):
+            leader.sendall(fingerprint(options))
+            if leader.recv(1):
+                return leader
+        leader.close()
+        time.sleep(0.2)
+    sys.exit("the first host never began this soak")
+
+
+def meet_followers(options: argparse.Namespace, stack: ExitStack) -> list[socket.socket]:
+    count = len(options.hosts + options.nodes) - 1
+    expected = fingerprint(options)
+    followers: list[socket.socket] = []
+    with socket.create_server((options.name, MEETING_PORT), backlog=count) as meeting:
+        meeting.settimeout(PATIENCE_SECONDS)
+        while len(followers) < count:
+            caller = meeting.accept()[0]
+            if caller.recv(len(expected), socket.MSG_WAITALL) == expected:
+                followers.append(stack.enter_context(caller))
+            else:
+                caller.close()
+    return followers
+
+
 def follow(options: argparse.Namespace, stack: ExitStack) -> int:
-    leader = stack.enter_context(connect(options.hosts[0], MEETING_PORT))
-    if not leader.recv(1):
-        sys.exit("the first host gave up")
+    leader = stack.enter_context(meet_leader(options))
     start_servers(options, stack)
     leader.settimeout(PATIENCE_SECONDS + options.limit)
     leader.recv(1)
@@ -105,10 +137,7 @@ def await_cluster(options: argparse.Namespace) -> None:
 def lead(options: argparse.Namespace, stack: ExitStack) -> int:
     machines = options.hosts + options.nodes
     # No node starts until all machines are here, or it could meet a node of the run before.
-    with socket.create_server((options.name, MEETING_PORT), backlog=len(machines)) as meeting:
-        meeting.settimeout(PATIENCE_SECONDS)
-        followers = [stack.enter_context(meeting.accept()[0]) for _ in machines[1:]]
-    for follower in followers:
+    for follower in meet_followers(options, stack):
         follower.sendall(b"\n")
     start_servers(options, stack)
     for machine in machines:
