@@ -16,6 +16,10 @@ rises. Whoever has read the rise has then read the doubt, and an open interval w
 each sender's signals that some start may follow, it takes the last, and searches that one's cone. An open interval waits if that cone has
 records of its process that have yet to arrive. A second reader, who was a model, found that we had left that case out.
 
+**A third.** An open interval still did not wait if the cone only might have such records, by way of another process that was late too.
+With both hosts late, that was a false alarm. Open and closed intervals now share one rule for missing records. It was found by reading, and
+`aMatchWaitsForAnEndThatARelayMayHaveHeardOfFromALateProcess` failed before it.
+
 **A limit.** A checker that has both intervals but not yet the signal reports the match. It then has the very records of
 [a run with no such signal](stamp-that-does-not-fit-false-alarm.md), whose match is real. A gap will not do, since it would
 have to replace every match that did not overlap in real time. Nor will waiting: every detection would wait for every

@@ -55,7 +55,7 @@ class UnsentStampsTest {
   }
 
   @Test
-  void soIsOneAfterAStampThatFoundNoFreeByte() {
+  void aStartAfterAStampThatFoundNoFreeByteIsAGap() {
     for (int turn = 0; turn < 2; turn++) {
       takeTurn(a);
       at(a).stamp(ByteBuffer.allocate(0));
@@ -77,7 +77,7 @@ class UnsentStampsTest {
   }
 
   @Test
-  void soDoesALaterEnd() {
+  void anIntervalThatEndsAfterTheSignalMatches() {
     Hold hold = take(a);
     at(a).announceSendLost().run();
     at(a);
@@ -106,7 +106,7 @@ class UnsentStampsTest {
     at(relay).sendLost();
     takeTurn(b);
 
-    assertOnlyAGapOf(relay);
+    assertOnlyTheRelaysGap(relay);
   }
 
   @Test
@@ -123,7 +123,44 @@ class UnsentStampsTest {
       run.sight(++now, relay, b);
     }
 
-    assertOnlyAGapOf(relay);
+    assertOnlyTheRelaysGap(relay);
+  }
+
+  @Test
+  void aMatchWaitsForAnEndThatARelayMayHaveHeardOfFromALateProcess() {
+    ScriptedProbe late = run.openLive("late");
+    ScriptedProbe relay = run.openLive("relay");
+    Hold hold = take(a);
+    run.sight(now, a);
+    at(a);
+    hold.close();
+    send(a, late);
+    send(late, relay);
+    at(relay).sendLost();
+    takeTurn(b);
+    for (int tries = 0; tries < 20; tries++) {
+      run.sight(++now, relay, b);
+    }
+
+    assertOnlyTheRelaysGap(relay, late);
+  }
+
+  @Test
+  void anOverlapInRealTimeDoesNotWaitForWhatARelayHasHeardFromALateProcess() {
+    ScriptedProbe late = run.openLive("late");
+    ScriptedProbe relay = run.openLive("relay");
+    take(a);
+    run.sight(now, a);
+    for (int event = 0; event < 5; event++) {
+      at(late).flag("busy").mark();
+    }
+    send(late, relay);
+    at(relay).sendLost();
+    take(b);
+    run.sight(++now, relay, b);
+    run.sight(now + SECOND, a, relay, b);
+
+    assertThat(run.detections).hasSize(1);
   }
 
   @Test
@@ -134,7 +171,7 @@ class UnsentStampsTest {
     send(a, relay);
     takeTurn(b);
 
-    assertOnlyAGapOf(relay);
+    assertOnlyTheRelaysGap(relay);
   }
 
   @Test
@@ -177,8 +214,8 @@ class UnsentStampsTest {
     assertThat(run.detections).hasSize(1);
   }
 
-  private void assertOnlyAGapOf(ScriptedProbe relay) {
-    assertThat(gapsAtTheEnd(relay))
+  private void assertOnlyTheRelaysGap(ScriptedProbe... others) {
+    assertThat(gapsAtTheEnd(others))
         .singleElement()
         .returns("relay", Gap::process)
         .matches(gap -> gap.reason().startsWith("a stamp that it could not send"));
@@ -186,7 +223,7 @@ class UnsentStampsTest {
   }
 
   @Test
-  void anAnnouncedOneCountsThoughItsSenderIsLate() {
+  void anAnnouncedSignalCountsThoughItsSenderIsLate() {
     Runnable release = at(a).announceSendLost();
     Hold hold = take(a);
     run.sight(now, a);
@@ -202,7 +239,7 @@ class UnsentStampsTest {
   }
 
   @Test
-  void andThoughAnotherHasLeftMeanwhile() {
+  void anAnnouncedSignalCountsThoughAnotherHasLeftMeanwhile() {
     Runnable other = at(a).announceSendLost();
     at(a).announceSendLost();
     other.run();
@@ -213,7 +250,7 @@ class UnsentStampsTest {
   }
 
   @Test
-  void andThoughAGapSwallowedIt() {
+  void anAnnouncedSignalCountsThoughAGapSwallowedIt() {
     a.beginGap();
     at(a).announceSendLost();
     a.endGap();

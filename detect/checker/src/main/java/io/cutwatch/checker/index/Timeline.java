@@ -104,7 +104,10 @@ public final class Timeline extends IndexedRecords {
           }
         }
       }
-      case SIGNAL -> signals.add(record.time(), record.wall(), record.argument());
+      case SIGNAL -> {
+        signals.add(record.time(), record.wall(), record.argument());
+        run.frontier().noteSignals(this);
+      }
       case UNSTAMPED -> unstamped += record.argument();
       case RAISED_TWICE -> raisedTwice.add(flags.flag((int) record.argument()), record.count());
       default -> throw new IllegalArgumentException("no record has type " + type);
@@ -413,6 +416,7 @@ public final class Timeline extends IndexedRecords {
     breaks.load(in);
     signals.load(in);
     keySpelling.load(in);
+    run.frontier().noteSignals(this);
     run.frontier().noteStamps(this);
   }
 }

@@ -4,7 +4,6 @@ import io.cutwatch.checker.causality.Answer;
 import io.cutwatch.checker.causality.Cone;
 import io.cutwatch.checker.causality.RealTime;
 import io.cutwatch.checker.causality.TimedPoint;
-import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Signals;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.match.pattern.LeastBinding;
@@ -12,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,8 +22,6 @@ import org.jspecify.annotations.Nullable;
 final class UnsentStamps implements Hazard {
   private final WatchContext watch;
   private final RealTime realTime;
-  private List<Timeline> senders = List.of();
-  private long sendersVersion = -1;
 
   UnsentStamps(WatchContext watch) {
     this.watch = watch;
@@ -33,12 +31,14 @@ final class UnsentStamps implements Hazard {
   @Override
   public List<Obstacle> examine(Heads heads) {
     List<Obstacle> found = new ArrayList<>();
+    Set<Timeline> signallers = watch.run().frontier().signallers();
     for (Intervals head : heads.parts()) {
       TimedPoint signal = signalAfter(head);
       if (signal != null && !realTime.outlasts(signal, heads.timedStarts())) {
         found.add(obstacleOf(head, heads));
-      } else if (!senders().isEmpty() && mayEndBeforeAStart(head, heads)) {
-        senders().stream()
+      } else if (!signallers.isEmpty() && mayEndBeforeAStart(head, heads)) {
+        signallers.stream()
+            .sorted(LeastBinding.BY_NAME)
             .filter(relay -> relay != head.timeline())
             .map(relay -> obstacleAt(relay, head, heads))
             .filter(Objects::nonNull)
@@ -55,19 +55,6 @@ final class UnsentStamps implements Hazard {
     return head.mayEnd()
         && !MissingStamps.isLiveOutage(watch, head)
         && !realTime.outlasts(head.timedEnd(), heads.timedStarts());
-  }
-
-  private List<Timeline> senders() {
-    RunIndex run = watch.run();
-    if (sendersVersion != run.version()) {
-      sendersVersion = run.version();
-      senders =
-          run.opened().stream()
-              .filter(each -> !each.signals().isEmpty())
-              .sorted(LeastBinding.BY_NAME)
-              .toList();
-    }
-    return senders;
   }
 
   /** Of the relay's signals that some other start may follow, the last has heard the most. */
@@ -87,11 +74,7 @@ final class UnsentStamps implements Hazard {
     }
     Cone past = watch.handoffs().cones().of(relay, time);
     Answer heard = past.contains(head.timeline(), end);
-    if (head.isOpen()) {
-      // The relay has heard of records that are not here, and the end may be among them.
-      return heard == Answer.YES ? Obstacle.ofMissingRecords(head, heard, null) : null;
-    }
-    if (heard == Answer.YES) {
+    if (heard == Answer.YES && !head.isOpen()) {
       TimedPoint sent = TimedPoint.ofEvent(relay, time);
       return Obstacle.undecidable(
           head, () -> watch.doubtGaps().passOverSent(head, heads.parts(), sent));
