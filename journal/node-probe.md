@@ -34,6 +34,10 @@ changed requests: it lost a body that came from a getter, and a `Request`'s refe
 So both clients now stamp the bytes as they reach the socket, where the first piece shows whether it is the whole body, and `fetch` is not wrapped.
 The price is that a reply which comes while a new connection opens now orders that connection's request. The tester also crashed a program with undici 5, whose headers are text.
 
+**Over HTTP/2** `fetch` still had its early stamp, which was found by reading. It is now stamped as its session opens the stream. A stream that is over the server's limit
+waits inside Node.js with its headers fixed, so it carries a doubt. Trying that on Node.js 26, whose `fetch` uses HTTP/2 unasked, showed a worse fault: its undici gives
+a reply's headers as an object, and the probe threw at every such reply.
+
 ## One probe
 
 If `--require` opened one probe and the program another, the messages would order none of the flags, and every correct saga would be a false alarm. So there

@@ -1,7 +1,9 @@
 const assert = require("node:assert/strict");
 const { execFileSync } = require("node:child_process");
+const { channel } = require("node:diagnostics_channel");
 const { EventEmitter, once } = require("node:events");
 const http = require("node:http");
+const http2 = require("node:http2");
 const https = require("node:https");
 const net = require("node:net");
 const { Readable } = require("node:stream");
@@ -9,6 +11,7 @@ const { beforeEach, test } = require("node:test");
 const { setImmediate: nextTurn } = require("node:timers/promises");
 const undici5 = require("undici5");
 const undici6 = require("undici6");
+const { UNREADABLE } = require("../src/format/stamp");
 const { stampFetch } = require("../src/http/fetch");
 const { stampNodeHttp } = require("../src/http/node-http");
 
@@ -34,7 +37,7 @@ async function listen(t, server) {
   await once(server.listen(0, "127.0.0.1"), "listening");
   t.after(async () => {
     const closed = sockets.filter((socket) => !socket.closed).map((socket) => once(socket.destroy(), "close"));
-    await Promise.all([...closed, once(server.close(), "close")]);
+    await Promise.all([...closed, new Promise((resolve) => server.close(resolve))]);
   });
   return `http://127.0.0.1:${server.address().port}/`;
 }
@@ -242,10 +245,49 @@ test("a request that a Java client may have repeated is a doubt", async (t) => {
   assert.deepEqual(heard, ["doubt", "java"]);
 });
 
+const CERTIFICATE_REQUEST =
+  "req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=localhost -keyout -";
+const pem = execFileSync("openssl", CERTIFICATE_REQUEST.split(" "), { stdio: "pipe" });
+
 test("https is stamped at both ends", async (t) => {
-  const request = "req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=localhost -keyout -";
-  const pem = execFileSync("openssl", request.split(" "), { stdio: "pipe" });
   const url = await listen(t, https.createServer({ key: pem, cert: pem }, answerAfterTheBody));
   await once(https.get(url.replace("http", "https"), { ca: pem, servername: "localhost", agent: false }), "response");
   assert.deepEqual(heard, ["asking", "handled", "answering"]);
+});
+
+/** Its server answers with the stamp that it got, and stamps each reply with its path. */
+async function clientOverHttp2(t, settings) {
+  const server = http2.createSecureServer({ key: pem, cert: pem, settings }).on("stream", (stream, headers) => {
+    stream.respond({ "cutwatch-stamp": `after ${headers[":path"]}`, "cutwatch-body": "covered" });
+    stream.end(headers["cutwatch-stamp"]);
+  });
+  const url = (await listen(t, server)).replace("http", "https");
+  const client = new undici6.Client(url, { allowH2: true, pipelining: 2, connect: { rejectUnauthorized: false } });
+  return {
+    close: () => client.close(),
+    stampSeenAt: async (path) => (await client.request({ method: "GET", path })).body.text(),
+  };
+}
+
+test("over HTTP/2, a request is stamped once it has its connection", async (t) => {
+  const client = await clientOverHttp2(t, {});
+  const seen = client.stampSeenAt("/one");
+  state = "connecting";
+  assert.equal(await seen, "connecting");
+  assert.deepEqual(heard, ["after /one"]);
+  await client.close();
+});
+
+test("over HTTP/2, a request that waits for a stream is a doubt", async (t) => {
+  const client = await clientOverHttp2(t, { maxConcurrentStreams: 1 });
+  await client.stampSeenAt("/settings");
+  const [, second] = await Promise.all([client.stampSeenAt("/one"), client.stampSeenAt("/two")]);
+  assert.equal(second, Buffer.of(UNREADABLE).toString("base64url"));
+  await client.close();
+});
+
+test("a reply's headers may be an object, as undici 8 gives them over HTTP/2", () => {
+  const headers = { __proto__: null, "cutwatch-stamp": "answering", "cutwatch-body": "covered" };
+  channel("undici:request:headers").publish({ request: {}, response: { statusCode: 200, headers } });
+  assert.deepEqual(heard, ["answering"]);
 });

@@ -1,11 +1,16 @@
 // Stamps the messages of fetch, and of any other use of undici. Each hop of a redirect is a request of its own.
 
 const { subscribe } = require("node:diagnostics_channel");
-const { OWN_HEADERS, acceptResponse, headersIn, restamped, stampHeaders } = require("./messages");
+const http2 = require("node:http2");
+const { UNREADABLE_STAMP } = require("../history/recorder");
+const messages = require("./messages");
+
+const { BODY_HEADER, COVERED, OWN_HEADERS, STAMP_HEADER } = messages;
+const { acceptResponse, bodyHeader, headersIn, restamped, stampHeaders } = messages;
 
 /**
  * @typedef {{method: string, headers: string[] | string, body: unknown, onData?: (piece: Buffer) => boolean}} Exchange
- * @typedef {{request: Exchange, response: {headers: Buffer[], statusCode: number}}} Progress
+ * @typedef {{request: Exchange, response: {headers: Buffer[] | object, statusCode: number}}} Progress
  * @typedef {import("node:net").Socket} Socket
  * @typedef {Progress & {error: NodeJS.ErrnoException, headers: string, socket: Socket}} Message
  * @typedef {import("./node-http").ProbeSource} ProbeSource
@@ -25,12 +30,13 @@ function stampFetch(probe) {
   /** @param {Message} message */
   const doubtIfPartial = ({ request }) => partial.has(request) && probe().acceptLost();
 
-  // This stamp stands only over HTTP/2, whose bytes cannot be changed as they leave.
+  stampStreamsAsTheyOpen(probe);
+  // Over HTTP/2, only this header tells the session that a request is undici's, and what its body is.
   on("request:create", ({ request }) => {
     const { headers, body } = request;
     if (Array.isArray(headers)) {
       const kept = headers.filter((_, at) => !OWN_HEADERS.includes(headers[at - (at % 2)].toLowerCase()));
-      request.headers = kept.concat(...stampHeaders(probe(), body === null || Buffer.isBuffer(body)));
+      request.headers = kept.concat(bodyHeader(body === null || Buffer.isBuffer(body)));
     }
   });
   on("client:sendHeaders", ({ request, headers, socket }) => {
@@ -39,7 +45,9 @@ function stampFetch(probe) {
     }
   });
   on("request:headers", ({ request, response }) => {
-    if (response.statusCode >= 200 && acceptResponse(probe(), headersIn(response.headers))) {
+    const { headers, statusCode } = response;
+    const raw = Array.isArray(headers) ? headers : Object.entries(headers).flat();
+    if (statusCode >= 200 && acceptResponse(probe(), headersIn(raw))) {
       partial.add(request);
       // Before undici 7.11, no channel tells of a body's pieces.
       const { onData } = request;
@@ -90,6 +98,39 @@ function stampAsItLeaves(probe, socket, fields) {
     });
     return true;
   });
+}
+
+/** @param {ProbeSource} probe */
+function stampStreamsAsTheyOpen(probe) {
+  const { connect } = http2;
+  /** @param {unknown[]} given */
+  const connectAndStamp = (...given) => {
+    /** @type {http2.ClientHttp2Session} */
+    const session = Reflect.apply(connect, http2, given);
+    const { request } = session;
+    let openStreams = 0;
+    session.request = (given, options) => {
+      const headers = /** @type {http2.OutgoingHttpHeaders | undefined} */ (given);
+      const waits = openStreams >= (session.remoteSettings?.maxConcurrentStreams ?? Infinity);
+      const stream = request.call(session, headers?.[BODY_HEADER] ? stamped(headers, probe, waits) : given, options);
+      openStreams++;
+      return stream.once("close", () => openStreams--);
+    };
+    return session;
+  };
+  http2.connect = Object.defineProperties(connectAndStamp, Object.getOwnPropertyDescriptors(connect));
+}
+
+/**
+ * @param {http2.OutgoingHttpHeaders} headers
+ * @param {ProbeSource} probe
+ * @param {boolean} waits until another stream has ended, with its headers already fixed
+ */
+function stamped(headers, probe, waits) {
+  const added = waits
+    ? [[STAMP_HEADER, UNREADABLE_STAMP.toString("base64url")]]
+    : stampHeaders(probe(), headers[BODY_HEADER] === COVERED);
+  return { ...headers, ...Object.fromEntries(added) };
 }
 
 /**

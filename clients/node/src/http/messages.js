@@ -23,10 +23,12 @@ const STAMP_TAIL_LENGTH = 8;
  * @param {boolean} coversBody whether the whole body leaves with the headers
  */
 function stampHeaders(probe, coversBody) {
-  return [
-    [STAMP_HEADER, probe.stampText() + (coversBody ? "" : PARTIAL_MARK)],
-    [BODY_HEADER, coversBody ? COVERED : NO_SERIES],
-  ];
+  return [[STAMP_HEADER, probe.stampText() + (coversBody ? "" : PARTIAL_MARK)], bodyHeader(coversBody)];
+}
+
+/** @param {boolean} coversBody */
+function bodyHeader(coversBody) {
+  return [BODY_HEADER, coversBody ? COVERED : NO_SERIES];
 }
 
 /**
@@ -100,4 +102,15 @@ function acceptUnmarked(probe, stamp) {
   return isMarked;
 }
 
-module.exports = { OWN_HEADERS, STAMP_HEADER, acceptRequest, acceptResponse, headersIn, restamped, stampHeaders };
+module.exports = {
+  BODY_HEADER,
+  COVERED,
+  OWN_HEADERS,
+  STAMP_HEADER,
+  acceptRequest,
+  acceptResponse,
+  bodyHeader,
+  headersIn,
+  restamped,
+  stampHeaders,
+};
