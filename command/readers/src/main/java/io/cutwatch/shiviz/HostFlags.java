@@ -38,8 +38,9 @@ final class HostFlags {
             .filter(term -> term.appliesTo(host))
             .toList();
     negated = terms.stream().filter(Term::negated).toList();
-    countingHolds = terms.stream().filter(Term::countsHolds).toList();
-    unbroken = new UnbrokenHolds(terms);
+    // An arc is there however often it is raised.
+    countingHolds = terms.stream().filter(term -> term.countsHolds() && !term.isCycle()).toList();
+    unbroken = new UnbrokenHolds(countingHolds);
     for (CompiledFlag flag : flags) {
       if (terms.stream().anyMatch(term -> term.flag().equals(flag.rule().name()))) {
         trueFlags.put(flag, new LinkedHashSet<>());

@@ -46,9 +46,15 @@ public record CutEntry(
    * The entry is a hold, and its process may have further entries.
    *
    * @param flag as a watch spells it, with its key
-   * @param endless under TWICE, it is taken never to end
+   * @param endless under TWICE or CYCLE ONCE, it is taken never to end
+   * @param arc under CYCLE, where the entry is an interval of the flag: its place in the ring, from
+   *     1
    */
-  public record Hold(String flag, boolean endless) {}
+  public record Hold(String flag, boolean endless, @Nullable Integer arc) {
+    public Hold(String flag, boolean endless) {
+      this(flag, endless, null);
+    }
+  }
 
   public CutEntry {
     values = Objects.requireNonNullElse(values, Map.of()); // JSON leaves out an empty one.
@@ -106,6 +112,10 @@ public record CutEntry(
         unstamped,
         values,
         hold);
+  }
+
+  public boolean isArc() {
+    return hold != null && hold.arc != null;
   }
 
   public boolean neverEnds() {

@@ -113,6 +113,10 @@ public record Condition(
     return terms.stream().anyMatch(Term::once);
   }
 
+  public boolean hasCycle() {
+    return terms.stream().anyMatch(Term::isCycle);
+  }
+
   public Condition withTerms(List<Term> others) {
     return new Condition(
         others, differences, restrictions, exclusions, orders, withinMicros, forMicros, whileAlive);

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * term      = [ NOT ] [ ONCE ] flag "@" operand [ relation ( number | flag "@" operand [ offset ] ) ]
  *           | ( ALL | AT LEAST count | AT MOST count ) [ NOT ] [ ONCE ] flag "@" glob [ relation number ]
  *           | ( AT LEAST count HOLDS | TWICE ) ( flag | name "[*]" ) "@" glob
+ *           | CYCLE [ ONCE ] name "[" variable "," variable "]" "@" glob
  * flag      = name [ "[" operand { "," operand } "]" ]
  * order     = "&lt;" | "&lt;=" | "&gt;" | "&gt;="
  * relation  = order | "=" | "!="
@@ -229,6 +230,10 @@ public final class ConditionParser {
     if (takeKeyword("all")) {
       return new Quantifier("ALL", false, glob -> glob);
     }
+    if (takeBeforeFlag("cycle")) {
+      Counted counted = takeBeforeFlag("once") ? Counted.ARCS_BEGUN : Counted.ARCS;
+      return new Quantifier("CYCLE", true, glob -> new AtLeast(1, glob, counted));
+    }
     if (takeBeforeFlag("twice")) {
       return new Quantifier("TWICE", true, glob -> new AtLeast(2, glob, Counted.HOLDS_BEGUN));
     }
@@ -306,7 +311,10 @@ public final class ConditionParser {
 
   private void checkNegation(@Nullable Quantifier before) {
     if (before != null && before.countsHolds) {
-      throw cursor.error("a flag that is down has no holds to count, so NOT cannot stand here");
+      throw cursor.error(
+          "a flag that is down "
+              + (before.keyword.equals("CYCLE") ? "is no arc" : "has no holds to count")
+              + ", so NOT cannot stand here");
     }
     int start = cursor.position();
     Quantifier after = quantifier();
@@ -317,7 +325,8 @@ public final class ConditionParser {
             case "ALL" -> "NOT ALL would be an OR; for \"on none of them\" write ALL NOT";
             case "AT LEAST" -> "NOT AT LEAST is not supported; write AT MOST, or AT LEAST n NOT";
             case "AT MOST" -> "NOT AT MOST is not supported; write AT LEAST";
-            default -> "NOT TWICE is not supported: it holds at the start of every run";
+            default ->
+                "NOT " + after.keyword + " is not supported: it holds at the start of every run";
           });
     }
   }

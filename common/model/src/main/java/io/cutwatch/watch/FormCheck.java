@@ -16,7 +16,9 @@ final class FormCheck {
 
   static void check(Condition condition) {
     List<Term> terms = condition.terms();
-    if (terms.stream().anyMatch(Term::countsHolds)) {
+    if (condition.hasCycle()) {
+      Rings.check(condition);
+    } else if (terms.stream().anyMatch(Term::countsHolds)) {
       checkHolds(terms);
     }
     if (condition.hasOnce()) {

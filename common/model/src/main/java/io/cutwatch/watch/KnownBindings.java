@@ -82,8 +82,22 @@ public final class KnownBindings {
     if (entries.isEmpty()) {
       return false;
     }
+    if (condition.hasCycle()) {
+      return Rings.keysOf(detection).stream()
+          .map(key -> Rings.bindingsOf(condition, key))
+          .anyMatch(this::coversArc);
+    }
     return entries.stream().anyMatch(entry -> fitsAsItIs(entry, detection))
         || entries.stream().anyMatch(new InstanceBindings(condition, detection)::anyFits);
+  }
+
+  private boolean coversArc(Map<String, String> ends) {
+    return entries.stream()
+        .anyMatch(
+            entry ->
+                ends.entrySet().stream()
+                    .allMatch(
+                        end -> entry.getOrDefault(end.getKey(), Glob.ANY).matches(end.getValue())));
   }
 
   private static boolean fitsAsItIs(Map<String, Glob> entry, Detection detection) {

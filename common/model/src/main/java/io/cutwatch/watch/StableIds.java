@@ -24,7 +24,11 @@ public final class StableIds {
   /** Sixteen hex digits. */
   public String of(Detection detection) {
     Set<String> bound = new TreeSet<>();
-    terms.forEach(term -> bound.add(term.filled(detection)));
+    // Any of its arcs may close a ring.
+    Rings.arcsOf(detection).forEach(arc -> bound.add(Rings.flagOf(arc).toString()));
+    if (bound.isEmpty()) {
+      terms.forEach(term -> bound.add(term.filled(detection)));
+    }
     String text = Names.spell(detection.watch()) + ": " + String.join(" AND ", bound);
     return HexFormat.of()
         .toHexDigits(UUID.nameUUIDFromBytes(text.getBytes(UTF_8)).getLeastSignificantBits());

@@ -61,13 +61,22 @@ public record Term(
         || (operand instanceof AllBut most && most.glob().matches(value));
   }
 
-  /** Whether it has HOLDS or TWICE. */
+  /** Whether it has HOLDS, TWICE or CYCLE. */
   public boolean countsHolds() {
     return process instanceof AtLeast some && some.counted() != AtLeast.Counted.PROCESSES;
   }
 
+  /** Whether it has TWICE or CYCLE ONCE, whose holds never end. */
   public boolean isTwice() {
-    return process instanceof AtLeast some && some.counted() == AtLeast.Counted.HOLDS_BEGUN;
+    return counts(AtLeast.Counted.HOLDS_BEGUN) || counts(AtLeast.Counted.ARCS_BEGUN);
+  }
+
+  public boolean isCycle() {
+    return counts(AtLeast.Counted.ARCS) || counts(AtLeast.Counted.ARCS_BEGUN);
+  }
+
+  private boolean counts(AtLeast.Counted counted) {
+    return process instanceof AtLeast some && some.counted() == counted;
   }
 
   /** Whether a match chooses where it holds: it has AT LEAST, AT MOST or TWICE. */

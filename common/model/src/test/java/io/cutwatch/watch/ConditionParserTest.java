@@ -70,6 +70,9 @@ class ConditionParserTest {
         "AT MOST 2 NOT up@db-*",
         "AT LEAST 6 HOLDS holds[*]@*",
         "TWICE twice[$k,1]@w-*",
+        "CYCLE ONCE cycle[$x,$y]@w-*",
+        "cycle@cycle",
+        "CYCLE[$x,$y]@p",
         "NOT depth@p >= -9223372036854775808",
         "ALL depth@w-* != 0",
         "safepoint@pd > 100[$f]@$c + 1",
@@ -213,6 +216,20 @@ class ConditionParserTest {
           NOT TWICE a@* => NOT TWICE
           TWICE a@$p => TWICE takes a glob
           TWICE a@* WITHIN 1s => TWICE takes no WITHIN
+          CYCLE a[$x,$y]@* => CYCLE needs FOR
+          CYCLE a[$x,$y]@* FOR 0s => a duration above 0
+          CYCLE a[$x,$y]@* WITHIN 1s => takes no WITHIN
+          CYCLE ONCE a[$x,$y]@* FOR 1s => CYCLE ONCE takes no FOR
+          CYCLE ONCE a[$x,$y]@* WHILE ALIVE => takes no WHILE ALIVE
+          CYCLE a[$x]@* FOR 1s => two different variables
+          CYCLE a[$x,$x]@* FOR 1s => two different variables
+          CYCLE a[$x,$y,1]@* FOR 1s => two different variables
+          CYCLE a[$x,$y]@$p FOR 1s => CYCLE takes a glob
+          CYCLE a[$x,$y]@* > 1 FOR 1s => not a comparison
+          CYCLE NOT a[$x,$y]@* FOR 1s => is no arc
+          NOT CYCLE ONCE a[$x,$y]@* => NOT CYCLE is not supported
+          b@p AND CYCLE ONCE a[$x,$y]@* => only term
+          CYCLE ONCE a[$x,$y]@* AND $x < $y => only by IN and !=
           a@p == true => a flag with nothing
           a@p + 1 > b@q => on the right
           a@p > b@q + c@r => only a whole number can be added

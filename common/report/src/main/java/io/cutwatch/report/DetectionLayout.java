@@ -7,7 +7,9 @@ import io.cutwatch.model.Clocks;
 import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.Detection;
 import io.cutwatch.model.Gap;
+import io.cutwatch.watch.KeyParts;
 import io.cutwatch.watch.Names;
+import io.cutwatch.watch.Rings;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -50,8 +52,15 @@ final class DetectionLayout {
             + (nameTheWatch ? " of " + detection.watch() : "")
             + (bindings.isEmpty() ? "" : ": " + bindings));
     intervals(detection);
+    boolean isRing = detection.cut().stream().anyMatch(CutEntry::isArc);
+    if (isRing) {
+      page.sentence(ring(detection));
+    }
     if (detection.cut().stream().allMatch(CutEntry::neverEnds)) {
-      page.sentence("Each of these holds began in the run.");
+      page.sentence(
+          isRing
+              ? "Each of its arcs was raised in the run."
+              : "Each of these holds began in the run.");
     } else if (detection.cut().size() > 1) {
       page.sentence("These could have held at once: none ended before another began.");
       if (detection.overlappedOnWallClock() != null) {
@@ -70,11 +79,27 @@ final class DetectionLayout {
         Clocks.Breach::cause);
   }
 
-  private void intervals(Detection detection) {
-    List<CutEntry> cut =
-        detection.cut().stream()
-            .sorted(Comparator.comparing(entry -> !chosen.contains(entry.process())))
+  private String ring(Detection detection) {
+    List<String> names =
+        Rings.keysOf(detection).stream()
+            .map(key -> Names.spell(KeyParts.split(key).get(0)))
             .toList();
+    return "A ring of "
+        + (names.size() == 1 ? "one arc" : Units.number(names.size()) + " arcs")
+        + ": "
+        + names.stream().limit(maxRows).collect(joining(" -> "))
+        + (names.size() > maxRows ? " -> ... -> " : " -> ")
+        + names.get(0)
+        + ".";
+  }
+
+  private void intervals(Detection detection) {
+    List<CutEntry> arcs = Rings.arcsOf(detection);
+    List<CutEntry> cut =
+        (arcs.isEmpty() ? detection.cut() : arcs)
+            .stream()
+                .sorted(Comparator.comparing(entry -> !chosen.contains(entry.process())))
+                .toList();
     Table table = new Table("process", "interval", "values", "from", "to", "proof", "note");
     for (CutEntry entry : cut.subList(0, Math.min(cut.size(), maxRows))) {
       table.addNoted(
@@ -95,6 +120,9 @@ final class DetectionLayout {
   private static String number(CutEntry entry) {
     String number = (entry.intervalIsBound() ? "at least " : "") + entry.interval();
     CutEntry.Hold hold = entry.hold();
+    if (hold != null && entry.isArc()) {
+      return hold.flag() + (hold.endless() ? "" : ", arc " + number);
+    }
     return hold == null ? number : "hold " + number + " of " + hold.flag();
   }
 

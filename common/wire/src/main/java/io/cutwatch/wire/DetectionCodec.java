@@ -36,6 +36,9 @@ public final class DetectionCodec {
   /** Added if some entry is a {@link CutEntry#hold}. Each then says whether it is. */
   private static final int HOLDS = 16;
 
+  /** Added if the holds are the arcs of a ring. Each then has its place. */
+  private static final int ARCS = 32;
+
   private static final int NEW_NAME = 0;
 
   private DetectionCodec() {}
@@ -48,8 +51,15 @@ public final class DetectionCodec {
     int exits = Boolean.TRUE.equals(detection.exitsCounted()) ? EXITS_COUNTED : 0;
     int values = detection.cut().stream().allMatch(entry -> entry.values().isEmpty()) ? 0 : VALUES;
     int holds = detection.cut().stream().allMatch(entry -> entry.hold() == null) ? 0 : HOLDS;
+    int arcs = detection.cut().stream().anyMatch(CutEntry::isArc) ? ARCS : 0;
     out.number(
-        holds + PLAIN + (allAlive ? ALL_ALIVE : 0) + (bounds ? BOUND_NUMBERS : 0) + exits + values);
+        arcs
+            + holds
+            + PLAIN
+            + (allAlive ? ALL_ALIVE : 0)
+            + (bounds ? BOUND_NUMBERS : 0)
+            + exits
+            + values);
     out.text(detection.watch()).number(detection.bindings().size());
     detection.bindings().forEach((variable, value) -> out.text(variable).text(value));
     out.number(detection.cut().size());
@@ -93,7 +103,7 @@ public final class DetectionCodec {
   public static Detection decode(String instance, byte[] bytes) {
     var in = new Decoder(bytes);
     long added = in.number() - PLAIN;
-    if (added < 0 || added > ALL_ALIVE + BOUND_NUMBERS + EXITS_COUNTED + VALUES + HOLDS) {
+    if (added < 0 || added > ALL_ALIVE + BOUND_NUMBERS + EXITS_COUNTED + VALUES + HOLDS + ARCS) {
       throw new UncheckedIOException(
           new IOException("not a version of a detection's format that this program knows"));
     }
@@ -164,13 +174,18 @@ public final class DetectionCodec {
         optionalText(in),
         in.number(),
         (added & VALUES) == 0 ? Map.of() : readValues(in),
-        (added & HOLDS) != 0 && in.flag() ? new CutEntry.Hold(text(in), in.flag()) : null);
+        (added & HOLDS) != 0 && in.flag()
+            ? new CutEntry.Hold(text(in), in.flag(), (added & ARCS) == 0 ? null : count(in))
+            : null);
   }
 
   private static void writeHold(Encoder out, CutEntry.@Nullable Hold hold) {
     out.flag(hold != null);
     if (hold != null) {
       out.text(hold.flag()).flag(hold.endless());
+    }
+    if (hold != null && hold.arc() != null) {
+      out.number(hold.arc());
     }
   }
 

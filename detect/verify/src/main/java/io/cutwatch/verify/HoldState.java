@@ -57,6 +57,9 @@ final class HoldState extends PartState {
    * What each entry of the cut that is a hold claims. Together they must be what the watch counts.
    */
   static Map<CutEntry, Claim> claims(Condition condition, Detection detection) {
+    if (condition.hasCycle()) {
+      return ArcState.claims(condition, detection);
+    }
     List<CutEntry> holds = detection.cut().stream().filter(entry -> entry.hold() != null).toList();
     Map<CutEntry, Claim> claims = new HashMap<>();
     int wanted = 0;
@@ -67,6 +70,7 @@ final class HoldState extends PartState {
         FlagId flag = flagOf(entry);
         boolean overAllKeys = term.key() instanceof Glob;
         if (term.appliesTo(entry.processName())
+            && !entry.isArc()
             && term.isTwice() == entry.neverEnds()
             && term.flag().equals(flag.name())
             && (overAllKeys

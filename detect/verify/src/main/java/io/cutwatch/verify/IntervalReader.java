@@ -84,7 +84,8 @@ final class IntervalReader {
   }
 
   private Followed follow(HoldState.Claim hold) {
-    Followed followed = new Followed(new HoldState(hold), new ArrayList<>());
+    PartState state = hold.entry().isArc() ? new ArcState(hold) : new HoldState(hold);
+    Followed followed = new Followed(state, new ArrayList<>());
     if (hold.overAllKeys()) {
       overAllKeys.computeIfAbsent(hold.flag().name(), name -> new ArrayList<>()).add(followed);
     } else {

@@ -13,6 +13,7 @@ import io.cutwatch.model.Detection;
 import io.cutwatch.model.Gap;
 import io.cutwatch.model.Insight;
 import io.cutwatch.model.Pieces;
+import io.cutwatch.model.RollCall;
 import io.cutwatch.model.RunFacts;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.oracle.Scenario;
@@ -60,6 +61,7 @@ final class Host implements Findings {
   private Checker checker;
   private RunFacts facts = RunFacts.NONE;
   private Map<Long, Long> stored = Map.of();
+  private RollCall roll = RollCall.NEEDLESS;
   private byte[] storedCheckpoint;
   private Snapshot snapshot;
   private byte[] pendingCheckpoint;
@@ -219,6 +221,12 @@ final class Host implements Findings {
     checker.factsChanged(changed);
   }
 
+  /** No host then says that a process of the roster had yet to start. */
+  void answerNoRollCall() {
+    roll = RollCall.NOT_CALLED;
+    checker.rollIsNow(roll);
+  }
+
   /** Says that the cluster has the whole recording, whatever the checker has been handed. */
   void tellStoredLengths() {
     Map<Long, Long> lengths = new HashMap<>();
@@ -346,6 +354,7 @@ final class Host implements Findings {
     confirmed.forEach(this::announce);
     checker.factsChanged(facts);
     checker.storesHold(stored);
+    checker.rollIsNow(roll);
     watches.forEach(spec -> checker.addWatch(spec, share.index(), share.of()));
   }
 

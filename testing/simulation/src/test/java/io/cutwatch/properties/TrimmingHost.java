@@ -21,6 +21,7 @@ import io.cutwatch.model.Conclusion;
 import io.cutwatch.model.Detection;
 import io.cutwatch.model.Gap;
 import io.cutwatch.model.HistoryIds;
+import io.cutwatch.model.RollCall;
 import io.cutwatch.model.RunFacts;
 import io.cutwatch.model.Share;
 import io.cutwatch.model.TermCount;
@@ -78,6 +79,8 @@ final class TrimmingHost implements Findings {
   private int cutsThatWentBack;
   private boolean hasManyNamesakes;
   private boolean hasUnseenDeaths;
+  private boolean hasUnforeseenArcs;
+  private RollCall roll = RollCall.NEEDLESS;
   private boolean splits;
   private boolean failsBetweenBases;
   private boolean makingABase;
@@ -175,6 +178,16 @@ final class TrimmingHost implements Findings {
   /** Which checker has the gap for one depends on when a share was split, or a stranger came. */
   void expectUnseenDeaths() {
     hasUnseenDeaths = true;
+  }
+
+  /** Which ring stands for a component then depends on when a process appeared. */
+  void expectUnforeseenArcs() {
+    hasUnforeseenArcs = true;
+  }
+
+  /** No host then says that a process of the roster had yet to start. */
+  void answerNoRollCall() {
+    roll = RollCall.NOT_CALLED;
   }
 
   /** Has it keep nothing for a process that has ended. */
@@ -281,7 +294,9 @@ final class TrimmingHost implements Findings {
       nowNanos += 10_000_000;
       idle = checker.step(nowNanos) ? 0 : idle + 1;
     }
-    if (hasManyNamesakes) {
+    if (hasUnforeseenArcs) {
+      fresh.found().clear();
+    } else if (hasManyNamesakes) {
       fresh.found().keySet().retainAll(cuts.keySet());
     }
     fresh
@@ -473,6 +488,7 @@ final class TrimmingHost implements Findings {
     confirmed.forEach(
         (id, length) -> checker.historyGrew(id, length, recording.history(id).aliveMicros(length)));
     checker.factsChanged(facts);
+    checker.rollIsNow(roll);
     Share own = shares.get(share);
     watches
         .values()

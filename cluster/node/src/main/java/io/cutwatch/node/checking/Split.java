@@ -64,7 +64,8 @@ public final class Split {
 
   private static LongFunction<@Nullable Long> bucketById(String condition) {
     List<Term> terms = ConditionParser.parse(condition).sides().toList();
-    if (terms.stream().anyMatch(term -> !term.keyVariables().isEmpty())) {
+    // A ring may have any keys.
+    if (terms.stream().anyMatch(term -> !term.keyVariables().isEmpty() && !term.isCycle())) {
       return id -> null;
     }
     if (terms.stream().noneMatch(term -> term.process() instanceof Variable)) {

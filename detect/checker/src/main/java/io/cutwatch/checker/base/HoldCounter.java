@@ -50,7 +50,7 @@ final class HoldCounter {
     this.counts = counts;
     this.tables = tables;
     isOwn = new ByKind<>(FlagKind.of(term)::equals);
-    overAllKeys = term.key() instanceof Glob;
+    overAllKeys = term.key() instanceof Glob || HoldCounts.countsArcs(term);
     ownTable = tableOf(term);
     isNew = !parent.tables(history).containsKey(ownTable);
     for (String text :
@@ -71,7 +71,9 @@ final class HoldCounter {
   }
 
   private boolean mayForget(String table) {
-    return !term.keyVariables().isEmpty() && table.equals(HoldCounts.begunTable(term));
+    return !overAllKeys
+        && !term.keyVariables().isEmpty()
+        && table.equals(HoldCounts.begunTable(term));
   }
 
   /** Takes the record that the replay has just read. */
@@ -104,7 +106,7 @@ final class HoldCounter {
         held.put(key, own);
         own.first = begin(key, own, record, inPrelude);
       }
-    } else if (own != null) {
+    } else if (own != null && !HoldCounts.countsArcs(term)) {
       own.further = own.further == null ? new HashMap<>() : own.further;
       if (record.value() > 0) {
         own.further.put(record.value(), begin(key, own, record, inPrelude));

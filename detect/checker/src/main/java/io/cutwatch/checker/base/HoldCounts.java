@@ -32,7 +32,15 @@ public final class HoldCounts {
     return "keys " + spell(term);
   }
 
+  /** Whether the term numbers the intervals of all its keys together, and no further hold. */
+  static boolean countsArcs(Term term) {
+    return term.isCycle() && !term.isTwice();
+  }
+
   private static String spell(Term term) {
+    if (countsArcs(term)) {
+      return "arcs " + Names.spell(term.flag()) + "@" + term.process();
+    }
     Operand key = term.keyVariables().isEmpty() ? term.key() : new Variable("k");
     return Names.spell(term.flag()) + (key == null ? "" : "[" + key + "]") + "@" + term.process();
   }

@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  *     condition was added, the latest wall time that was trimmed by then
  * @param skipped a candidate was passed over because of lost history
  * @param vouched by history, the time up to which its starts were taken into account. A later
- *     start, or any of a history that is not here, might match an interval that was trimmed
+ *     start, or any of a history that is not here, might match an interval that was trimmed. For
+ *     CYCLE it is a time on the wall clock
  */
 public record WatchCoverage(
     String watch,

@@ -8,6 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Tells the event that ends a hold. */
 record HoldEnd(int flag, Key key, long number) {
+  /** No hold has this number, and only the fall of its flag ends an arc. */
+  private static final long OF_AN_ARC = -1L << 62;
 
   /** Null unless the entry is a hold that can end, and its first event says which. */
   static @Nullable HoldEnd of(CutEntry entry, Timeline process) {
@@ -17,7 +19,7 @@ record HoldEnd(int flag, Key key, long number) {
     }
     var start = new EventCursor(process, entry.from() - 1);
     return start.hasNext() && start.position() == entry.from() && start.raises()
-        ? new HoldEnd(start.flag(), start.key(), start.value())
+        ? new HoldEnd(start.flag(), start.key(), entry.isArc() ? OF_AN_ARC : start.value())
         : null;
   }
 

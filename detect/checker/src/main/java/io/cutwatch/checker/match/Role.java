@@ -1,6 +1,7 @@
 package io.cutwatch.checker.match;
 
 import io.cutwatch.checker.index.Timeline;
+import io.cutwatch.checker.match.cycles.CycleMatcher;
 import io.cutwatch.checker.match.elimination.HistoryChoices;
 import io.cutwatch.checker.match.elimination.Matcher;
 import io.cutwatch.checker.match.elimination.WatchContext;
@@ -32,6 +33,9 @@ sealed interface Role {
     @Override
     public Matcher newMatcher(
         WatchContext watch, Pattern pattern, List<Timeline> cast, BooleanSupplier mayDecide) {
+      if (watch.origin().condition().hasCycle()) {
+        return new CycleMatcher(watch, pattern);
+      }
       return pattern.variables().isEmpty() && !pattern.hasQuotas() && !pattern.hasGauges()
           ? new FixedMatcher(watch, pattern)
           : new VariableMatcher(watch, pattern);

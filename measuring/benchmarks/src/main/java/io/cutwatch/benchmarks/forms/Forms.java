@@ -35,6 +35,13 @@ final class Forms {
               "deadlock",
               "holds[$x]@$a AND waits[$y]@$a AND holds[$y]@$b AND waits[$x]@$b AND $x != $y",
               s -> Locks.transactions(s, s::serverOf)),
+          new Form("ring", "CYCLE waits[$from,$to]@* FOR 1s", s -> Graphs.queues(s, 1)),
+          new Form(
+              "ring-of-long-waits",
+              "CYCLE waits[$from,$to]@* FOR 100ms",
+              s -> Graphs.queues(s, 200)),
+          new Form("ring-once", "CYCLE ONCE derived[$doc,$source]@app-*", Graphs::versions),
+          new Form("ring-once-unordered", "CYCLE ONCE precedes[$t,$u]@*", Graphs::dependencies),
           new Form(
               "stale-write", "writing[$k,$x]@$a AND wrote[$k,$y]@$b AND $x < $y", Locks::fenced),
           new Form(

@@ -27,6 +27,7 @@ public final class EventOrder {
   private final RunIndex run;
   private final @Nullable Absentees absentees;
   private final boolean mayGoByWall;
+  private boolean awaitsCauses = true;
   private boolean byWall;
   private int unsettled;
   private int rises;
@@ -43,6 +44,13 @@ public final class EventOrder {
     absentees = shard.absentees();
     this.mayGoByWall = mayGoByWall;
     byWall = mayGoByWall;
+  }
+
+  /** For a watch that needs only each process's own order, and so waits for no cause. */
+  public static EventOrder asRead(Shard shard) {
+    var order = new EventOrder(shard, false);
+    order.awaitsCauses = false;
+    return order;
   }
 
   /** For each rise of a flag whose holders should take turns. */
@@ -82,7 +90,8 @@ public final class EventOrder {
   /** Whether late history holds a watch where it was at this {@link Watermark#version}. */
   boolean isHeldSince(long version) {
     Watermark watermark = run.watermark();
-    return absentees == null
+    return awaitsCauses
+        && absentees == null
         && watermark.hasLate()
         && watermark.version() == version
         && !run.facts().finished();
@@ -90,6 +99,9 @@ public final class EventOrder {
 
   /** Whether the events that should come before this one have been read. */
   boolean isReady(int timeline, long time) {
+    if (!awaitsCauses) {
+      return true;
+    }
     Watermark watermark = run.watermark();
     // A backlog is read in Lamport order, so only its end settles the wall clock's.
     if (byWall && run.facts().finished() && !watermark.isAllReady()) {

@@ -87,6 +87,16 @@ public final class WallGaps {
     named.merge(Cause.of(head.timeline(), gap), new Named(gap, head.end()), Named::earlier);
   }
 
+  /** A ring depends on this death of the process or, with none, on the clocks between two times. */
+  public void leaveOpen(
+      Timeline process, @Nullable Death death, Clocks clocks, long fromMicros, long toMicros) {
+    Gap gap =
+        death != null
+            ? ofDeath(process, death)
+            : ofClocks(clocks, process, fromMicros, toMicros, fromMicros);
+    named.putIfAbsent(Cause.of(process, gap), new Named(gap, 0));
+  }
+
   /** Takes over those of a scout's gaps that one of its detections names. */
   void adopt(WallGaps scouted, List<Gap> reported) {
     scouted.named.forEach(

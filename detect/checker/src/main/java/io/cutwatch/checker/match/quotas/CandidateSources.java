@@ -29,7 +29,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.BiFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
@@ -315,13 +314,8 @@ public final class CandidateSources {
         && !Party.of(process, context).isKnownThrough(wall);
   }
 
-  /** The names on the roster that could take part, and have neither a history nor a loss. */
   private Stream<String> absent() {
-    RunIndex run = watch.run();
-    return Objects.requireNonNullElse(run.facts().roster(), List.<String>of()).stream()
-        .filter(name -> run.named(name).isEmpty())
-        .filter(watch.origin().participants()::admits)
-        .filter(name -> run.facts().losses().stream().noneMatch(l -> l.process().equals(name)));
+    return watch.origin().participants().absent();
   }
 
   /** In plain words, what a match whose last start is at this wall time waits for. */

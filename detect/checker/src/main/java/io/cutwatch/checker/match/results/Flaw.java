@@ -8,6 +8,9 @@ public enum Flaw {
   MERGED_NAMESAKES("too many separate processes share names to report each combination"),
   UNNAMED_KEY("a key was held twice, but an earlier release trimmed its text"),
   UNORDERED_KEY(Gap.ofKey(Gap.WHOLE_RUN, "a key that was trimmed", null).reason()),
+  LATE_ARC("an arc came after history of its time had been trimmed"),
+  ORDERED_RING(
+      "a ring lasted by the times of its arcs, but messages put one's end before another's start"),
   UNSURE_FLAG(Gap.OF_AN_UNSURE_FLAG),
   RIVAL_SCOPES(Gap.OF_RIVAL_SCOPES),
   NOT_CONCURRENT(Gap.OF_A_BUG + "the clocks of a match did not prove it"),

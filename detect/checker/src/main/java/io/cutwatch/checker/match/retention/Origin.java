@@ -185,6 +185,11 @@ public final class Origin {
     return coverage.vouched().getOrDefault(process.history(), UNKNOWN) == process.known();
   }
 
+  /** For CYCLE: by history, what {@link TrimBounds#noteSwept} had been told for the base. */
+  public Map<Long, Long> swept() {
+    return coverage.vouched();
+  }
+
   public boolean hadSkipped() {
     return coverage.skipped();
   }
@@ -350,7 +355,7 @@ public final class Origin {
         Stream.concat(strangers.missed().stream(), unseenDeaths.stream()).distinct().toList(),
         coverage.blindMicros(),
         skipped,
-        vouched(bounds));
+        condition.hasCycle() ? bounds.swept() : vouched(bounds));
   }
 
   /**

@@ -11,7 +11,9 @@ import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.agrona.collections.Int2IntHashMap;
 
 /** Which processes can have a part in a watch, and what such a part starts with. */
@@ -53,10 +55,11 @@ public final class Participants {
 
   /**
    * Whether each instance is about a single process, so that no other can matter to it. A lone
-   * TWICE needs no history for others either.
+   * TWICE needs no history for others either, and CYCLE looks out for late arcs itself.
    */
   boolean isSolo() {
-    if (condition.terms().size() == 1 && condition.terms().get(0).isTwice()) {
+    if (condition.hasCycle()
+        || (condition.terms().size() == 1 && condition.terms().get(0).isTwice())) {
       return true;
     }
     return named.stream().map(Term::process).distinct().count() + variable.size() == 1
@@ -74,7 +77,7 @@ public final class Participants {
   }
 
   /** The processes whose names it {@link #admits}, in the order of their opening. It only grows. */
-  List<Timeline> admitted() {
+  public List<Timeline> admitted() {
     for (; openedSeen < run.opened().size(); openedSeen++) {
       Timeline process = run.opened().get(openedSeen);
       if (admits(process.process())) {
@@ -82,6 +85,14 @@ public final class Participants {
       }
     }
     return admitted;
+  }
+
+  /** The names on the roster that could take part, and have neither a history nor a loss. */
+  public Stream<String> absent() {
+    return Objects.requireNonNullElse(run.facts().roster(), List.<String>of()).stream()
+        .filter(name -> run.named(name).isEmpty())
+        .filter(this::admits)
+        .filter(name -> run.facts().losses().stream().noneMatch(l -> l.process().equals(name)));
   }
 
   /** The processes that it {@link #includes}. */

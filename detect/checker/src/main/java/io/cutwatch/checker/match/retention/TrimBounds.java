@@ -48,6 +48,7 @@ public final class TrimBounds {
   private final long[] through;
   private final BitSet kept = new BitSet();
   private final BitSet leftOut = new BitSet();
+  private final Map<Long, Long> swept = new HashMap<>();
   private Needs.@Nullable Hold oldest;
 
   /** A process that has been known to be dead for {@code goneAfterMicros} is not expected back. */
@@ -223,6 +224,20 @@ public final class TrimBounds {
       }
     }
     return low;
+  }
+
+  /** For CYCLE under FOR: the process's arcs that start before this wall time have been decided. */
+  public void noteSwept(
+      Timeline process,
+      long wall) { // A base stores no negative time, and has swept nothing of a history that it
+    // leaves out.
+    if (wall > 0) {
+      swept.put(process.history(), wall);
+    }
+  }
+
+  Map<Long, Long> swept() {
+    return swept;
   }
 
   public void keepAll(String reason) {

@@ -1,0 +1,167 @@
+package io.cutwatch.checker.match.cycles;
+
+import static io.cutwatch.checker.match.cycles.Arcs.EARLIER;
+import static io.cutwatch.checker.match.cycles.Arcs.LATER;
+import static io.cutwatch.checker.scratch.Scratch.NULL;
+
+import io.cutwatch.checker.index.Effort;
+import io.cutwatch.checker.index.RadixSort;
+import io.cutwatch.checker.scratch.Loader;
+import io.cutwatch.checker.scratch.Saver;
+import java.util.Arrays;
+import java.util.PriorityQueue;
+import org.agrona.collections.LongArrayList;
+import org.jspecify.annotations.Nullable;
+
+/** Each process's arcs in the order of their starts, and how far the sweep has taken them. */
+final class ArcLists {
+  private final Arcs arcs;
+  private final Effort effort;
+
+  // By timeline.
+  private long[] last = {};
+  private long[] firstUnswept = {};
+
+  /** No arc that is left to sweep starts before this. */
+  private long leastWall = Long.MAX_VALUE;
+
+  ArcLists(Arcs arcs, Effort effort) {
+    this.arcs = arcs;
+    this.effort = effort;
+  }
+
+  void append(int timeline, long arc) {
+    if (timeline >= last.length) {
+      last = Arrays.copyOf(last, timeline + timeline / 2 + 1);
+      firstUnswept = Arrays.copyOf(firstUnswept, last.length);
+    }
+    arcs.set(arc, EARLIER, last[timeline]);
+    arcs.set(arc, LATER, NULL);
+    if (last[timeline] != NULL) {
+      arcs.set(last[timeline], LATER, arc);
+    }
+    last[timeline] = arc;
+    if (firstUnswept[timeline] == NULL) {
+      sweepFrom(timeline, arc);
+    }
+  }
+
+  private void sweepFrom(int timeline, long arc) {
+    firstUnswept[timeline] = arc;
+    leastWall = Math.min(leastWall, arcs.wall(arc));
+  }
+
+  void remove(int timeline, long arc) {
+    long earlier = arcs.get(arc, EARLIER);
+    long later = arcs.get(arc, LATER);
+    if (earlier != NULL) {
+      arcs.set(earlier, LATER, later);
+    }
+    if (later != NULL) {
+      arcs.set(later, EARLIER, earlier);
+    } else {
+      last[timeline] = earlier;
+    }
+    if (firstUnswept[timeline] == arc) {
+      firstUnswept[timeline] = later;
+    }
+  }
+
+  /** No timeline with an arc has this number, or a higher one. */
+  int timelines() {
+    return last.length;
+  }
+
+  long last(int timeline) {
+    return timeline < last.length ? last[timeline] : NULL;
+  }
+
+  long firstUnswept(int timeline) {
+    return timeline < last.length ? firstUnswept[timeline] : NULL;
+  }
+
+  /** {@link Long#MAX_VALUE} if no arc is left to sweep. */
+  long leastWall() {
+    return leastWall;
+  }
+
+  /** Has the sweep take the arcs again that start at this time or later. */
+  void rewind(long wall) {
+    for (int timeline = 0; timeline < last.length; timeline++) {
+      long first = firstUnswept[timeline];
+      long arc = first == NULL ? last[timeline] : arcs.get(first, EARLIER);
+      for (; arc != NULL && arcs.wall(arc) >= wall; arc = arcs.get(arc, EARLIER)) {
+        sweepFrom(timeline, arc);
+      }
+    }
+  }
+
+  /** Puts arcs that were appended out of order into it. None may have been swept. */
+  void sort(int timeline) {
+    var all = new LongArrayList();
+    for (long arc = last(timeline); arc != NULL; arc = arcs.get(arc, EARLIER)) {
+      all.addLong(arc);
+    }
+    long[] times = all.toLongArray();
+    Arrays.setAll(times, i -> arcs.time(all.getLong(i)));
+    var sort = new RadixSort();
+    sort.reset(times.length);
+    sort.sortBy(times);
+    last[timeline] = NULL;
+    firstUnswept[timeline] = NULL;
+    for (int i = 0; i < times.length; i++) {
+      append(timeline, all.getLong(sort.indexAt(i)));
+    }
+    effort.spend(times.length);
+  }
+
+  /** Until it is closed, no arc may be appended, and none removed but those that it has passed. */
+  Merge merge() {
+    return new Merge();
+  }
+
+  /** The arcs that are left to sweep, by their {@link Rank}. */
+  final class Merge implements AutoCloseable {
+    private final PriorityQueue<Rank> firsts = new PriorityQueue<>();
+
+    private Merge() {
+      effort.spend(last.length);
+      for (int timeline = 0; timeline < last.length; timeline++) {
+        enqueue(timeline);
+      }
+    }
+
+    private void enqueue(int timeline) {
+      if (firstUnswept[timeline] != NULL) {
+        firsts.add(arcs.rank(firstUnswept[timeline]));
+      }
+    }
+
+    @Nullable Rank peek() {
+      return firsts.peek();
+    }
+
+    long take() {
+      int timeline = firsts.remove().process().number();
+      long arc = firstUnswept[timeline];
+      firstUnswept[timeline] = arcs.get(arc, LATER);
+      enqueue(timeline);
+      return arc;
+    }
+
+    @Override
+    public void close() {
+      leastWall = firsts.isEmpty() ? Long.MAX_VALUE : firsts.element().wall();
+    }
+  }
+
+  void save(Saver out) {
+    out.put(last, last.length).put(firstUnswept, last.length).put(leastWall);
+  }
+
+  void load(Loader in) {
+    last = in.nextLongs();
+    firstUnswept = in.nextLongs();
+    leastWall = in.nextLong();
+  }
+}
