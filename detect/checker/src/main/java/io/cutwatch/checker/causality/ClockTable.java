@@ -60,42 +60,45 @@ final class ClockTable {
     return any != 0;
   }
 
-  void noteMissing(long[] starts, long time) {
+  /** For the starts of one word. */
+  void noteMissing(int word, long starts, long time) {
+    for (long bits = starts; bits != 0; bits &= bits - 1) {
+      int start = word * Long.SIZE + Long.numberOfTrailingZeros(bits);
+      missingBefore[start] = Math.max(missingBefore[start], time);
+    }
+  }
+
+  void enter(int member, long time, long[] starts) {
     for (int w = 0; w < words; w++) {
-      for (long bits = starts[w]; bits != 0; bits &= bits - 1) {
-        int start = w * Long.SIZE + Long.numberOfTrailingZeros(bits);
-        missingBefore[start] = Math.max(missingBefore[start], time);
-      }
+      enter(member, time, w, starts[w]);
     }
   }
 
   /**
-   * Those of these starts that have no entry for the member follow it up to this time. Missing
-   * records after that time must have been noted.
+   * Those of these starts, of one word, that have no entry for the member follow it up to this
+   * time. Missing records after that time must have been noted.
    */
-  void enter(int member, long time, long[] starts) {
-    if (!lacks(member, starts)) {
+  void enter(int member, long time, int word, long starts) {
+    long bits = starts & open[word] & ~found[member * words + word];
+    if (bits == 0) {
       return;
     }
+    found[member * words + word] |= bits;
     Timeline timeline = members.get(member);
     long position = timeline.positionAt(time);
     boolean inGap = time > 0 && timeline.breaks().lastMissing(time) == time;
     long nextEvent = 0;
-    for (int w = 0; w < words; w++) {
-      long bits = starts[w] & open[w] & ~found[member * words + w];
-      found[member * words + w] |= bits;
-      for (; bits != 0; bits &= bits - 1) {
-        int start = w * Long.SIZE + Long.numberOfTrailingZeros(bits);
-        boolean unsure = inGap;
-        if (missingBefore[start] > time + 1) {
-          nextEvent = nextEvent == 0 ? timeline.timeAfter(position) : nextEvent;
-          unsure |= missingBefore[start] > nextEvent;
-        }
-        entries[member][start] = unsure ? ~position : position;
-        if (--lacking[start] == 0) {
-          open[w] &= ~(1L << start);
-          openCount--;
-        }
+    for (; bits != 0; bits &= bits - 1) {
+      int start = word * Long.SIZE + Long.numberOfTrailingZeros(bits);
+      boolean unsure = inGap;
+      if (missingBefore[start] > time + 1) {
+        nextEvent = nextEvent == 0 ? timeline.timeAfter(position) : nextEvent;
+        unsure |= missingBefore[start] > nextEvent;
+      }
+      entries[member][start] = unsure ? ~position : position;
+      if (--lacking[start] == 0) {
+        open[word] &= ~(1L << start);
+        openCount--;
       }
     }
   }

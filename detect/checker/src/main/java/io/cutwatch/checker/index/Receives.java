@@ -65,6 +65,23 @@ public final class Receives {
     }
   }
 
+  /** Loads where so many timelines will be {@link #read} from, so that the misses overlap. */
+  public void loadAhead(int[] timelines, int count, long through) {
+    RowLists lists = run.log().rows.receives;
+    lists.touch(timelines, count);
+    long[] places = roomFor(count);
+    size = 0;
+    for (int i = 0; i < count; i++) {
+      int timeline = timelines[i];
+      long row = Math.min(lists.firstAbove(timeline, TIME, through), lists.end(timeline) - 1);
+      places[2 * i] = lists.get(timeline, row, PLACE);
+      places[2 * i + 1] = lists.get(timeline, row - 1, PLACE);
+    }
+    for (int i = 0; i < 2 * count; i++) {
+      touched += lists.ring.has(places[i]) ? ReceiveRow.touch(lists.ring, places[i]) : 0;
+    }
+  }
+
   /** As {@link #read}, but false if these rows no longer have that time. */
   boolean readFrom(Rows rows, int timeline, long after, long through, int wanted) {
     RowLists lists = rows.receives;

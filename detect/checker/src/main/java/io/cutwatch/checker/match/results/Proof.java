@@ -21,6 +21,7 @@ import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.HistoryIds;
 import io.cutwatch.model.WallOverlap;
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -333,21 +334,25 @@ public final class Proof {
 
   /** As {@link WallOverlap#of}. */
   public static @Nullable Boolean overlapOnWallClock(RunIndex run, List<CutEntry> cut) {
-    return WallOverlap.of(cut, new IndexedHosts(run), entry -> mayHaveLivedUntil(run, entry));
+    return WallOverlap.of(
+        cut, new IndexedHosts(run, new IdentityHashMap<>()), entry -> mayHaveLivedUntil(run, entry));
   }
 
-  private record IndexedHosts(RunIndex run) implements WallOverlap.Hosts {
+  private record IndexedHosts(RunIndex run, Map<CutEntry, Timeline> known) implements WallOverlap.Hosts {
+    private Timeline processOf(CutEntry entry) {
+      return known.computeIfAbsent(entry, first -> timelineOf(run, first));
+    }
+
     @Override
     public Object hostOf(CutEntry entry) {
-      return timelineOf(run, entry).host();
+      return processOf(entry).host();
     }
 
     @Override
     public Clocks.Order order(CutEntry entry, long wall, CutEntry other, long otherWall) {
-      Timeline theirs = timelineOf(run, other);
-      return theirs
-          .viewWith(timelineOf(run, entry), run.clocks())
-          .order(wall, otherWall, timelineOf(run, entry).distanceTo(theirs));
+      Timeline own = processOf(entry);
+      Timeline theirs = processOf(other);
+      return theirs.viewWith(own, run.clocks()).order(wall, otherWall, own.distanceTo(theirs));
     }
   }
 
