@@ -357,7 +357,8 @@ public final class ClockSweep {
             heard -> {
               effort.spend(1);
               int sender = PackedPoint.timeline(heard);
-              if (isAnyNeeded(receiver, heard) && PackedPoint.time(heard) > PackedPoint.time(latest.get(sender))) {
+              if (isAnyNeeded(receiver, heard)
+                  && PackedPoint.time(heard) > PackedPoint.time(latest.get(sender))) {
                 latest.put(sender, heard);
               }
             });

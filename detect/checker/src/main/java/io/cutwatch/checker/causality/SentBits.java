@@ -31,7 +31,8 @@ final class SentBits {
    */
   long unsent(int cell, long heard, long bits) {
     int sender = PackedPoint.timeline(heard);
-    int at = WORDS * ((int) ((cell * MIX + sender) * MIX >>> Integer.SIZE) & mask);
+    long hash = (cell * MIX + sender) * MIX;
+    int at = WORDS * ((int) (hash >>> Integer.SIZE) & mask);
     boolean covers =
         slots[at + CELL] == cell
             && PackedPoint.timeline(slots[at + HEARD]) == sender

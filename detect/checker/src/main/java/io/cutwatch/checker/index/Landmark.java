@@ -67,6 +67,11 @@ final class Landmark {
         && isInFuture(later, time);
   }
 
+  /** The target's latest time that it shows to precede the later point, or 0. */
+  long lastBefore(int target, int later, long time) {
+    return isBetween(target, 1, later, time) ? past[target] : 0;
+  }
+
   private boolean isInFuture(int timeline, long time) {
     return future[timeline] <= Math.min(NEVER - 1, time - ownTime);
   }

@@ -67,6 +67,11 @@ public final class Landmarks {
         || (time <= newest.time() && earlierShow(from, time, target, least));
   }
 
+  /** The target's latest time that one of the last two shows to precede the point, or 0. */
+  public long lastBefore(int from, long time, int target) {
+    return Math.max(newest.lastBefore(target, from, time), older.lastBefore(target, from, time));
+  }
+
   /** It asks the last two before the time. Their times mostly rise, and need not. */
   private boolean earlierShow(int from, long time, int target, long least) {
     int before = 0;

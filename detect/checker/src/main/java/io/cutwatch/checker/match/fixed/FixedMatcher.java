@@ -73,11 +73,8 @@ public final class FixedMatcher implements Matcher {
     elimination = new Elimination(watch);
     elimination.onLaterStart(this::keepBehindSlabs);
     elimination.starts().waitForLateHistoryWhile(() -> !run.facts().finished());
-    skipAhead =
-        parts.size() >= run.thresholds().partsToSkipAhead()
-            ? new SkipAhead(watch.shard(), parts, elimination)
-            : null;
     keepUp = new KeepUp(watch.shard(), parts, elimination, instance.idHigh());
+    skipAhead = keepUp.isWide() ? new SkipAhead(watch.shard(), parts, elimination) : null;
     done =
         !watch.owns(instance.idHigh()) || watch.isDetected(instance) || watch.wasDetected(instance);
     Stream.concat(pattern.interests().stream(), Stream.of(pattern.interestInSplits()))
@@ -216,6 +213,7 @@ public final class FixedMatcher implements Matcher {
       return Outcome.INTERRUPTED;
     }
     long effortBefore = watch.shard().effort().total();
+    keepUp.leapAll();
     Outcome reached = elimination.resume(parts, keepUp.through(), hurry);
     if (reached == Outcome.UNDECIDED) {
       undecidedNanos = nowNanos;
@@ -246,6 +244,7 @@ public final class FixedMatcher implements Matcher {
   public boolean need(TrimBounds bounds) {
     if (!done) {
       // Dropping is put off while a part has no interval. The next step looks at the outcome.
+      keepUp.leapAll();
       elimination.resume(parts, Long.MAX_VALUE, true);
       starved = elimination.starved();
       if (skipAhead != null) {

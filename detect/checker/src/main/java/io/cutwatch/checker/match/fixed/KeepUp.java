@@ -3,6 +3,7 @@ package io.cutwatch.checker.match.fixed;
 import io.cutwatch.checker.causality.Handoffs;
 import io.cutwatch.checker.index.Effort;
 import io.cutwatch.checker.index.ReadingClock;
+import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.match.elimination.Elimination;
 import io.cutwatch.checker.match.elimination.Intervals;
@@ -18,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * known with no search to have ended too soon. One that has outlived a few rounds, and so a
  * landmark, gets a short search. Only one that has outlived more goes to the elimination, which may
  * search every process.
+ *
+ * <p>A part of a wide watch whose flag keeps changing sits most rounds out, since it can {@link
+ * Leaps leap} when it is needed.
  *
  * <p>In a backlog, each new landmark also gets a round that makes no short search and ages no head.
  * The parts so take their events before those leave the slabs.
@@ -40,11 +44,15 @@ final class KeepUp {
 
   private static final int DROP_EFFORT = 4;
 
+  /** Bounds what a part has to read if it turns out that it cannot leap. */
+  private static final int ROUNDS_PER_VISIT = 16;
+
   private final List<StreamedIntervals> parts;
   private final Elimination elimination;
   private final Effort effort;
   private final int partsPerTurn;
   private final Handoffs handoffs;
+  private final RunIndex run;
   private final ReadingClock clock;
   private final long restNanos;
   private long lastTick;
@@ -56,13 +64,20 @@ final class KeepUp {
   private int failuresLeft;
   private boolean due;
   private int nextPart;
+  private int round;
+
+  /** Whether all parts that can leap later are left to do so, but those whose turn it is. */
+  private boolean lazy;
+
+  private boolean hasOldHead;
 
   KeepUp(Shard shard, List<StreamedIntervals> parts, Elimination elimination, long hash) {
     effort = shard.effort();
     partsPerTurn =
         Math.max(shard.run().thresholds().cap(LEAST_PARTS_PER_TURN), parts.size() / MOST_TURNS + 1);
     handoffs = shard.handoffs();
-    clock = shard.run().readingClock();
+    run = shard.run();
+    clock = run.readingClock();
     this.parts = parts;
     this.elimination = elimination;
     restNanos = LEAST_REST_NANOS + Math.floorMod(hash, LEAST_REST_NANOS / 2);
@@ -87,19 +102,57 @@ final class KeepUp {
       }
       due = true;
       nextPart = 0;
+      round++;
+      lazy = starved != null && !run.facts().finished() && isWide();
+      hasOldHead = false;
     }
-    int turnEnd = nextPart + partsPerTurn;
+    int visitsLeft = partsPerTurn;
     while (due && nextPart < parts.size() && !effort.exhausted()) {
-      if (nextPart == turnEnd) {
+      if (visitsLeft == 0) {
         effort.allow(0);
         return;
       }
       StreamedIntervals part = parts.get(nextPart);
-      while (part.findHead() && !part.isOpen() && endsTooSoon(part)) {
-        effort.spend(DROP_EFFORT);
-        part.drop();
-      }
-      nextPart += part.isPaused() ? 0 : 1;
+      boolean sitsOut = lazy && part.canLeapLater() && (round + nextPart) % ROUNDS_PER_VISIT != 0;
+      visitsLeft -= sitsOut ? 0 : 1;
+      nextPart += sitsOut || visit(part) ? 1 : 0;
+    }
+    due &= !lazy || nextPart < parts.size() || hasOldHead;
+  }
+
+  boolean isWide() {
+    return parts.size() >= run.thresholds().partsToSkipAhead();
+  }
+
+  /** False if the effort ran out. */
+  private boolean visit(StreamedIntervals part) {
+    leap(part);
+    while (part.findHead() && !part.isOpen() && endsTooSoon(part)) {
+      effort.spend(DROP_EFFORT);
+      part.drop();
+    }
+    if (part.isPaused()) {
+      return false;
+    }
+    hasOldHead |= part.hasHead() && !part.isOpen() && part.end() <= through();
+    if (lazy) {
+      part.prepareToLeap();
+    }
+    return true;
+  }
+
+  /** Call before the elimination, which would read all intervals of the parts that sat out. */
+  void leapAll() {
+    if (isWide()) {
+      parts.forEach(this::leap);
+    }
+  }
+
+  private void leap(StreamedIntervals part) {
+    Timeline latest = elimination.latestStarter();
+    if (latest != null) {
+      int own = part.timeline().number();
+      part.leapTowards(run.landmarks().lastBefore(latest.number(), elimination.latestStart(), own));
     }
   }
 

@@ -120,6 +120,7 @@ final class SkipAhead {
 
   private void dropThrough(long point) {
     StreamedIntervals part = partOn[PackedPoint.timeline(point)];
+    part.leapTowards(PackedPoint.time(point));
     while (part.findHead() && !part.isOpen() && part.end() <= PackedPoint.time(point)) {
       effort.spend(DROP_EFFORT);
       part.drop();

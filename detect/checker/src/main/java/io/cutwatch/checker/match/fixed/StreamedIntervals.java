@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Reads intervals straight from a history, never past the head: the history is the queue. */
 public final class StreamedIntervals implements Intervals {
@@ -33,6 +34,9 @@ public final class StreamedIntervals implements Intervals {
   private final Effort effort;
   private final DroppedIntervals drops;
   private final int index;
+
+  /** Only for a part of one plain flag. */
+  private final @Nullable Leaps leaps;
 
   private final boolean[] raised;
   private boolean inGap;
@@ -73,6 +77,8 @@ public final class StreamedIntervals implements Intervals {
     int[] flags = part.stream().mapToInt(Literal::flag).toArray();
     cursor = new EventCursor(timeline, 0, FlagFilter.of(flags));
     raised = new boolean[literals.length];
+    boolean plain = flags.length == 1 && !FlagNames.isKeyed(flags[0]);
+    leaps = plain ? new Leaps(literals[0], effort, watch.run().thresholds()) : null;
 
     inGap = timeline.breaks().isForked();
     startIfHolding(0);
@@ -112,9 +118,15 @@ public final class StreamedIntervals implements Intervals {
           end = cursor.time();
         }
       }
+      if (leaps != null) {
+        leaps.notePassed(cursor);
+      }
       cursor.skip();
     }
     if (!cursor.hasNext()) {
+      if (leaps != null) {
+        leaps.noteEnd();
+      }
       searchedThrough = timeline.known();
       searchedPosition = timeline.position();
       changesSearched = changes;
@@ -203,6 +215,37 @@ public final class StreamedIntervals implements Intervals {
     end = NONE;
     // A restart can end one interval and start the next.
     startIfHolding(ended);
+  }
+
+  /** May drop some of the intervals that end by this time, if that spares reading them. */
+  void leapTowards(long time) {
+    if (leaps == null || !cursor.hasPassed(watch.run().base()) || countedThrough == NONE) {
+      return;
+    }
+    Leaps.Landing landing = inGap ? null : leaps.leap(cursor.passed(), raised[0], time);
+    if (landing == null) {
+      return;
+    }
+    if (end != NONE) {
+      drop();
+    }
+    boolean negated = literals[0].negated();
+    number += negated ? landing.falls() : landing.raises();
+    raised[0] = negated;
+    start = NONE;
+    changesSearched = NONE;
+    cursor.skipThrough(landing.position());
+  }
+
+  /** Whether it may leave its intervals unread for now. Ask once in a while. */
+  boolean canLeapLater() {
+    return leaps != null && leaps.staysEasy() && !inGap;
+  }
+
+  void prepareToLeap() {
+    if (leaps != null) {
+      leaps.countAt(cursor);
+    }
   }
 
   @Override
@@ -294,6 +337,9 @@ public final class StreamedIntervals implements Intervals {
     end = in.nextLong();
     lastFall = in.nextLong();
     cursor.load(in);
+    if (leaps != null) {
+      leaps.forgetCounts();
+    }
     for (int i = 0; i < raised.length; i++) {
       raised[i] = in.nextBoolean();
     }

@@ -104,6 +104,8 @@ public final class ChainCover {
   /** The shard's effort from which relinking is tried again. */
   private long relinkFrom;
 
+  private int lastGranter = NONE;
+
   /** {@code open} are those of whichever key is selected. */
   public ChainCover(WatchContext watch, Newcomer newcomer, Allocator space, OpenHolds open) {
     this.watch = watch;
@@ -266,9 +268,10 @@ public final class ChainCover {
       own = timeline(end) == newcomer.timeline() && time(end) <= newcomer.start() ? hold : own;
       oldest = oldest == NONE || time(end) < time(free.get(oldest, END)) ? hold : oldest;
     }
-    int found = free.size() > 1 ? promptEnd() : NONE;
+    long grant = free.size() > 1 ? lastHeardBy(newcomer.point(), 0) : 0;
+    int found = grant == 0 || isFromTheUsualGranter(grant) ? NONE : promptEnd(grant);
     if (found == NONE && free.size() > 1 && goBetweens.isWorthATry()) {
-      found = lastEndHeardByGranter(oldest);
+      found = lastEndHeardByGranter(time(grant) < time(free.get(oldest, END)) ? 0 : grant);
       if (found == NONE && goBetweens.areTheRule() && chains() < count) {
         // The other ends are still on their way, and each would be a costly no.
         return own;
@@ -288,13 +291,19 @@ public final class ChainCover {
     return NONE;
   }
 
+  /** Where one process gives out all holds, its last hearing is better than any guess. */
+  private boolean isFromTheUsualGranter(long grant) {
+    boolean usual = timeline(grant) == lastGranter;
+    lastGranter = timeline(grant);
+    return usual && goBetweens.areTheRule();
+  }
+
   /**
    * Of the ends that the newcomer's last sender had heard of, the one that it heard last. If that
    * sender gives out all the holds, no link made so need ever be moved: see
    * journal/what-matching-costs.md.
    */
-  private int lastEndHeardByGranter(int oldest) {
-    long grant = lastHeardBy(newcomer.point(), time(free.get(oldest, END)));
+  private int lastEndHeardByGranter(long grant) {
     int last = NONE;
     long lastHeard = 0;
     for (int hold = 0; grant != 0 && hold < free.size(); hold++) {
@@ -328,11 +337,11 @@ public final class ChainCover {
    * Guesses whose place the newcomer really took, and asks about that end. A release is mostly sent
    * at once, and so is what it brings about. Any other end that it has heard of is another's due.
    */
-  private int promptEnd() {
-    long point = newcomer.point();
-    for (int hop = 0; hop < MAX_PROMPT_HOPS; hop++) {
+  private int promptEnd(long grant) {
+    long point = grant;
+    for (int hop = 1; hop < MAX_PROMPT_HOPS; hop++) {
       effort.spend(HOP_EFFORT);
-      int hold = hop == 0 ? NONE : lastEndBy(point);
+      int hold = lastEndBy(point);
       long since = hold == NONE ? 0 : time(free.get(hold, END));
       point = lastHeardBy(point, since);
       if (point == 0) {

@@ -19,6 +19,9 @@ import java.util.PriorityQueue;
  * vain. It can thus at most double their work.
  */
 final class PrefixCover {
+  /** Searches first spend this part of a turn. The first intervals are mostly in the store. */
+  private static final int PART_OF_A_TURN = 4;
+
   private final Shard shard;
   private final CandidateSources sources;
   private final int count;
@@ -32,6 +35,7 @@ final class PrefixCover {
   PrefixCover(Shard shard, CandidateSources sources) {
     this.shard = shard;
     this.sources = sources;
+    credit = -shard.run().thresholds().turnEffort() / PART_OF_A_TURN;
     int demand = sources.demands().size() - 1;
     count = demand < 0 ? 0 : sources.demands().get(demand).count();
     unqueued = (count > 1 ? sources.of(demand) : List.<CandidateSources.Source>of()).iterator();

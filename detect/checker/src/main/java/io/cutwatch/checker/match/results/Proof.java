@@ -335,10 +335,13 @@ public final class Proof {
   /** As {@link WallOverlap#of}. */
   public static @Nullable Boolean overlapOnWallClock(RunIndex run, List<CutEntry> cut) {
     return WallOverlap.of(
-        cut, new IndexedHosts(run, new IdentityHashMap<>()), entry -> mayHaveLivedUntil(run, entry));
+        cut,
+        new IndexedHosts(run, new IdentityHashMap<>()),
+        entry -> mayHaveLivedUntil(run, entry));
   }
 
-  private record IndexedHosts(RunIndex run, Map<CutEntry, Timeline> known) implements WallOverlap.Hosts {
+  private record IndexedHosts(RunIndex run, Map<CutEntry, Timeline> known)
+      implements WallOverlap.Hosts {
     private Timeline processOf(CutEntry entry) {
       return known.computeIfAbsent(entry, first -> timelineOf(run, first));
     }
