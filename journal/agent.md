@@ -167,5 +167,5 @@ names the class that has it. The other watched the writes of an `AtomicLong`, wh
 ## A warning that came once
 
 `ZooKeeperIT` demanded that the agent print nothing. In one of three full runs of the tests, a server warned that bytes from a peer's election port had no stamp.
-A connection's first notice counts only if it is filed within a second of the accept, so a stall at that moment does this by design. That is the likely cause, and it was not reproduced.
-The warning now names it. The examples' tests allow that one warning, and still demand `never-held` of watches that only stamps can order. So nothing checks any more that the election port is stamped.
+A connection's first notice counts only if it is filed within a second of the accept, and the server can answer before that only if the client's greeting is still fresh. So a stall at that moment can do this by design. That is the likely cause, and it was not reproduced.
+The warning now names it. The examples' tests allow it once among all lives of all servers, and still demand `never-held` of watches that only stamps can order. A port that was not stamped would make every server warn.

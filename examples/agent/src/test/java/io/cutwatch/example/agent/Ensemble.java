@@ -217,13 +217,16 @@ abstract class Ensemble {
     for (int host : HOSTS) {
       signal(host, "STOP"); // Or the last ones would elect again.
     }
+    List<String> logged = new ArrayList<>();
     for (int host : HOSTS) {
       kill(host);
-      // A stall as two servers connect makes doubts. The verdicts show whether stamps were carried.
-      assertThat(Files.readAllLines(directory.resolve(name(host) + ".log")))
-          .filteredOn(line -> line.contains("cutwatch-agent"))
-          .allMatch(line -> line.contains(" have no stamp, and are doubts"));
+      logged.addAll(Files.readAllLines(directory.resolve(name(host) + ".log")));
     }
+    // One connection may meet a stall. If a port were not stamped, every server would warn.
+    assertThat(logged)
+        .filteredOn(line -> line.contains("cutwatch-agent"))
+        .hasSizeLessThanOrEqualTo(1)
+        .allMatch(line -> line.contains(" have no stamp, and are doubts"));
     Outcome.require(cutwatch("finish", RUN));
     Process report =
         cutwatch("report", RUN, "--wait", "2m", "--json").redirectError(Redirect.INHERIT).start();
