@@ -33,6 +33,7 @@ def parse() -> argparse.Namespace:
     parser.add_argument("--results", required=True, type=Path, help="a new directory for logs and figures")
     parser.add_argument("--cutwatch", default="cutwatch", help="the launcher")
     parser.add_argument("--shippers", default="2", help="for each of --hosts (default: 2)")
+    parser.add_argument("--zones", type=int, help="deal --nodes out among this many zones (default: none)")
     parser.add_argument("--limit", type=int, default=240, help="seconds until the soak is stopped (default: 240)")
     parser.add_argument("--profile", action="store_true", help="also write where the time went, to profile.md")
     parser.add_argument("soak", nargs="*", help="options of `cutwatch soak`")
@@ -74,6 +75,8 @@ def start_servers(options: argparse.Namespace, stack: ExitStack) -> None:
     if options.name in options.nodes:
         node = ["node", "--init", "--listen", f"{options.name}:{NODE_PORT}", "--peers", cluster]
         node += ["--dir", f"{data}/node"]
+        if options.zones:
+            node += ["--zone", f"zone-{options.nodes.index(options.name) % options.zones}"]
         process = stack.enter_context(running([options.cutwatch, *node], options.results / "node.log"))
         (options.results / "node.pid").write_text(f"{process.pid}\n")
         agent += ["--measure-only"]
