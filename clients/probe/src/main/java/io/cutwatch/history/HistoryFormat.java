@@ -24,6 +24,7 @@ package io.cutwatch.history;
  * OPEN       OPEN_ bits   version, id, process, host, signed wall;        no
  *                         with OPEN_PROVENANCE, the three signed numbers of a {@link Provenance}
  * PEER       0            id; takes the next peer number                  no
+ *            a count      0; in a prelude, skips so many: see {@link PeerNumbers}
  * FLAG       its shape    name; takes the next flag number                no
  * RAISE      flag         wall                                            yes
  * LOWER      flag         wall                                            yes

@@ -117,7 +117,7 @@ public final class Checker {
             bases.oldest(), resources.source(), scratch, 8 * sixteenth, resources.thresholds());
     var pasts = new ScannedPasts();
     ofShards.forEach(pager -> shards.add(new ShardTask(run, pager, pasts, recall)));
-    watches = new Watches(run, shards, bases, this.findings);
+    watches = new Watches(run, shards, bases.recalling(bases.oldest()), this.findings);
     watches.resize(4 * sixteenth);
   }
 
@@ -160,6 +160,9 @@ public final class Checker {
     if (oldest > bases.oldest().number() || in.nextLong() > bases.newest().number()) {
       throw new UnknownBaseException();
     }
+    if (in.nextLong() != bases.oldest().generation()) {
+      throw new TrimmedUnreadException();
+    }
     boolean trimmed = oldest < bases.oldest().number();
     run.load(in);
     if (trimmed) {
@@ -183,7 +186,8 @@ public final class Checker {
    *
    * @throws TrimmedUnreadException if it has yet to read some history before the oldest base
    */
-  public void rebase(KeptBases later) {
+  public void rebase(KeptBases stored) {
+    KeptBases later = withItsProcesses(stored);
     List<Assignment> stragglers = List.of();
     if (later.oldest().number() > bases().oldest().number()) {
       run.trimming().requireRead(later.oldest());
@@ -193,6 +197,24 @@ public final class Checker {
     watches.rebase(later);
     watches.restart(stragglers);
     run.invalidate();
+  }
+
+  /** A timeline lasts as long as its checker. The base that first lacked one has recalled it. */
+  private KeptBases withItsProcesses(KeptBases stored) {
+    long generation = stored.oldest().generation();
+    Base known = generation == bases().oldest().generation() ? bases().oldest() : bases().newest();
+    if (generation != known.generation()) {
+      throw new TrimmedUnreadException();
+    }
+    return stored.recalling(known);
+  }
+
+  /**
+   * Whether it still has processes that the run has forgotten. It gives the same answers, but only
+   * a checker that starts at the bases is rid of them, and its snapshots cannot be restored.
+   */
+  public boolean isOutdated() {
+    return run.base().recallsAny();
   }
 
   /** Changes {@link Resources#memoryBytes}. What no longer fits is let go at once. */
@@ -527,13 +549,21 @@ public final class Checker {
    *     so long
    */
   public NeedsSurvey survey(long goneAfterMicros) {
-    return survey(Long.MAX_VALUE, goneAfterMicros);
+    return survey(Long.MAX_VALUE, goneAfterMicros, Integer.MAX_VALUE);
   }
 
-  /** For a base that is made without the armings after this one. */
-  public NeedsSurvey survey(long lastArmingId, long goneAfterMicros) {
+  /**
+   * For a base that is made without the armings after this one.
+   *
+   * @param leastForgettable fewer processes are not worth forgetting
+   */
+  public NeedsSurvey survey(long lastArmingId, long goneAfterMicros, int leastForgettable) {
     return new NeedsSurvey(
-        run, bases().newest(), watches.partsOfEach(lastArmingId), goneAfterMicros);
+        run,
+        bases().newest(),
+        watches.partsOfEach(lastArmingId),
+        goneAfterMicros,
+        leastForgettable);
   }
 
   private RunGaps gaps() {
@@ -554,7 +584,8 @@ public final class Checker {
   }
 
   private void save(Saver out) {
-    run.save(out.put(bases().oldest().number()).put(bases().newest().number()));
+    out.put(bases().oldest().number()).put(bases().newest().number());
+    run.save(out.put(run.base().forgotten().generation()));
     watches.save(out);
   }
 

@@ -1,6 +1,7 @@
 package io.cutwatch.verify;
 
 import io.cutwatch.history.HistoryDecoder;
+import io.cutwatch.history.PeerNumbers;
 import io.cutwatch.model.Clocks;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,14 +33,16 @@ final class HistoryBytes {
   /** Each peer once, though a history may give one several numbers. */
   final LongArrayList peers = new LongArrayList();
 
-  /** By peer number, the place in {@link #peers}. */
-  final IntArrayList peerPlaces = new IntArrayList();
+  /** By the place that {@link #numbers} gives a peer, its place in {@link #peers}. */
+  private final IntArrayList peerPlaces = new IntArrayList();
 
   final List<String> flags = new ArrayList<>();
 
   /** An open hash table of one more than each place. A map would take eight times the heap. */
   private int[] placesById = new int[2];
 
+  private PeerNumbers numbers = PeerNumbers.ALL_KEPT;
+  private int placeOfTheForgotten;
   private final StoredRun.Reader reader;
   private final int windowBytes;
   private Window window = new Window(0, new byte[0]);
@@ -55,7 +58,27 @@ final class HistoryBytes {
     windowBytes = Math.min(MAX_WINDOW_BYTES, Math.max(MIN_WINDOW_BYTES, share));
   }
 
-  void addPeer(long id) {
+  int peerCount() {
+    return peerPlaces.size() + numbers.forgotten();
+  }
+
+  /** The place in {@link #peers}. */
+  int placeOf(int number) {
+    int kept = numbers.placeOf(number);
+    return kept == PeerNumbers.FORGOTTEN ? placeOfTheForgotten : peerPlaces.getInt(kept);
+  }
+
+  /** A stamp of a forgotten process tells of nothing that is kept, and nor does a history's own. */
+  void addPeers(long id, long skipped) {
+    if (skipped == 0) {
+      peerPlaces.addInt(placeFor(id));
+    } else {
+      numbers = numbers.skipping(peerPlaces.size(), skipped);
+      placeOfTheForgotten = placeFor(history);
+    }
+  }
+
+  private int placeFor(long id) {
     if (2 * peers.size() >= placesById.length) {
       placesById = new int[2 * placesById.length];
       for (int place = 0; place < peers.size(); place++) {
@@ -67,7 +90,7 @@ final class HistoryBytes {
       peers.addLong(id);
       placesById[slot] = peers.size();
     }
-    peerPlaces.addInt(placesById[slot] - 1);
+    return placesById[slot] - 1;
   }
 
   private int slotOf(long id) {

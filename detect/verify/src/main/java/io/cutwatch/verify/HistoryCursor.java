@@ -96,14 +96,21 @@ final class HistoryCursor {
       refill();
       type = record.next();
     }
-    if (type == PEER && ++peers > tape.peerPlaces.size()) {
-      tape.addPeer(record.id());
+    if (type == PEER) {
+      declarePeers(record.argument());
     } else if (type == FLAG && ++flags > tape.flags.size()) {
       tape.flags.add(record.text());
     }
     if (hasRecord()) {
       ended = type == MARK && record.argument() != MARK_ALIVE;
     }
+  }
+
+  private void declarePeers(long skipped) {
+    if (peers == tape.peerCount()) {
+      tape.addPeers(record.id(), skipped);
+    }
+    peers += (int) Math.max(1, skipped);
   }
 
   /**
@@ -120,7 +127,7 @@ final class HistoryCursor {
         count = record.nextReceives(peers, senders, times, 0, count - 1);
       }
       for (int i = 0; i < count; i++) {
-        receiver.heard(tape.peerPlaces.getInt(senders[i]), times[2 * i], times[2 * i + 1]);
+        receiver.heard(tape.placeOf(senders[i]), times[2 * i], times[2 * i + 1]);
       }
     }
   }
@@ -141,7 +148,7 @@ final class HistoryCursor {
 
   /** The sender's place in {@link HistoryBytes#peers}. */
   int peer() {
-    return tape.peerPlaces.getInt(declared(peers));
+    return tape.placeOf(declared(peers));
   }
 
   String flag() {

@@ -17,6 +17,12 @@ final class Trimmed {
   /** Objects if an interval, as the detection gives it, is all in trimmed history. */
   void requireKept(Detection detection) {
     for (CutEntry entry : detection.cut()) {
+      if (!run.preludes().isEmpty() && run.length(HistoryIds.parse(entry.history())) == 0) {
+        throw Objection.unproven(
+            "the history of "
+                + entry.process()
+                + " has been trimmed, and forgotten since it ended");
+      }
       if (entry.until() <= eventsOf(entry)) {
         throw Objection.unproven(
             "the history of %s is kept only after event %d, which is later than its interval"

@@ -185,7 +185,7 @@ class RetentionTest {
     }
   }
 
-  private static final class Trial {
+  static final class Trial {
     private final Scenario scenario;
     private final Recording recording;
     private final Judge judge;
@@ -202,18 +202,31 @@ class RetentionTest {
       if (random.nextBoolean()) {
         host.expectNobodyBack();
       }
+      run(host, random, false);
+    }
+
+    /** Its processes are given up once they end, and it has no roster until the finish. */
+    TrimmingHost runWithJobs(Random random) {
+      var host = new TrimmingHost(random, scenario, recording, this::detected);
+      host.expectNobodyBack();
+      run(host, random, true);
+      return host;
+    }
+
+    private void run(TrimmingHost host, Random random, boolean hasJobs) {
       host.trim(random.nextBoolean() ? Trimming.AT_ONCE : Trimming.SOME_BASES_LATER);
       RunFacts last = Runs.abandoned(recording);
       List<RunFacts.Loss> losses = last.losses().stream().filter(l -> l.history() != null).toList();
-      List<String> roster = random.nextBoolean() ? last.roster() : null;
+      List<String> roster = random.nextBoolean() && !hasJobs ? last.roster() : null;
       host.tell(new RunFacts(1, roster, false, List.of(), List.of(), losses));
       List<WatchSpec> watches = Judge.watches(scenario);
       int early = random.nextInt(watches.size() + 1);
       int middle = random.nextInt(scenario.steps().size() + 1);
       watches.subList(0, early).forEach(host::addWatch);
-      host.play(0, middle, ROUNDS / 2);
+      int rounds = hasJobs ? ROUNDS : ROUNDS / 2;
+      host.play(0, middle, rounds);
       watches.subList(early, watches.size()).forEach(host::addWatch);
-      host.play(middle, scenario.steps().size(), ROUNDS / 2);
+      host.play(middle, scenario.steps().size(), rounds);
       host.finish(last);
       watches.forEach(watch -> concluded(watch.name(), host.conclusions(watch.name())));
     }

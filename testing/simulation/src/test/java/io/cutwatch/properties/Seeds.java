@@ -13,7 +13,7 @@ import java.util.stream.LongStream;
  * Runs a property over seeded scenarios, and shrinks the first that fails.
  *
  * <p>{@code -Dseed=N} replays one seed. {@code -Dscale=N} runs N times as many, and {@code
- * -Dfirst=N} starts at that seed.
+ * -Dfirst=N} starts at that seed. {@code -Dshrinks=N} limits the tries at a smaller scenario.
  */
 final class Seeds {
   /** Throws if the property does not hold. All else that is random comes from the seed. */
@@ -51,7 +51,9 @@ final class Seeds {
           Shrinker.shrink(
               scenario,
               candidate -> failure(property, candidate, seed) != null,
-              Math.min(3_000, SHRINKING_STEP_BUDGET / scenario.steps().size()));
+              Math.min(
+                  Integer.getInteger("shrinks", 3_000),
+                  SHRINKING_STEP_BUDGET / scenario.steps().size()));
       Throwable cause = failure(property, smallest, seed);
       String shown = smallest.steps().size() > 100 ? smallest.watchesFile() : smallest.toString();
       throw new AssertionError(

@@ -142,6 +142,9 @@ final class TrimmingHost implements Findings {
 
   /** The heirs go on from the donor's snapshot, and the donor narrows as it runs. */
   private void split(int donor) {
+    if (checkers.get(donor).isOutdated()) {
+      return;
+    }
     List<Share> parts = shares.get(donor).split(2 + random.nextInt(2));
     byte[] state = checkers.get(donor).snapshot().finishAndSync();
     snapshots.put(donor, state);
@@ -326,8 +329,12 @@ final class TrimmingHost implements Findings {
         .collect(Collectors.toSet());
   }
 
-  private static List<Long> held(Conclusion conclusion) {
-    return conclusion.terms().stream().map(TermCount::held).toList();
+  /** A late watch counts a forgotten process only on a checker that still has it. */
+  private List<Long> held(Conclusion conclusion) {
+    return conclusion.terms().stream()
+        .filter(term -> !term.heldIsBound() || base.generation() == 0)
+        .map(TermCount::held)
+        .toList();
   }
 
   /** One for each share. */
@@ -350,9 +357,10 @@ final class TrimmingHost implements Findings {
           read(history, offset, bytes, length);
           return bytes;
         };
+    Map<Long, Long> lengths = new HashMap<>(confirmed);
+    lengths.keySet().removeIf(base.forgotten()::has);
     return new Verifier(
-        new StoredRun(
-            facts.roster(), facts.finished(), confirmed, reader, preludes, facts.clocks()));
+        new StoredRun(facts.roster(), facts.finished(), lengths, reader, preludes, facts.clocks()));
   }
 
   Base base() {
@@ -411,6 +419,9 @@ final class TrimmingHost implements Findings {
     if (needs.stream().allMatch(own -> own.coverages().size() == ids.size())
         && (goesBack || maker.reaches(newest))) {
       cutsThatWentBack += goesBack ? 1 : 0;
+      if (!again && !late && newest.generation() == bases().oldest().generation()) {
+        forget(maker, needs);
+      }
       MemoryBase made = parent.next(newest.number() + 1, maker, ids);
       kept.subList(kept.indexOf(parent) + 1, kept.size()).clear();
       kept.add(made);
@@ -429,6 +440,18 @@ final class TrimmingHost implements Findings {
       snapshots.put(0, checkers.get(0).snapshot().finishAndSync());
       checkers.get(0).releaseOlderSnapshots();
     }
+  }
+
+  /** A host lets a history go only if its process never comes back. */
+  private void forget(BaseMaker maker, List<Needs> needs) {
+    Set<Long> leaving = Needs.forgettableByAll(needs);
+    leaving.removeIf(id -> base.cutoff(id).offset() < recording.history(id).bytes().length);
+    maker.forget(leaving);
+  }
+
+  /** How many histories it has forgotten. */
+  long forgotten() {
+    return confirmed.keySet().stream().filter(base.forgotten()::has).count();
   }
 
   private KeptBases bases() {
@@ -456,7 +479,7 @@ final class TrimmingHost implements Findings {
   }
 
   private Needs survey(Checker checker) {
-    NeedsSurvey survey = checker.survey(lastClaimant, goneAfterMicros);
+    NeedsSurvey survey = checker.survey(lastClaimant, goneAfterMicros, 1);
     Needs needs = survey.step();
     for (; needs == null; needs = survey.step()) {
       step(1);
@@ -496,6 +519,7 @@ final class TrimmingHost implements Findings {
   }
 
   private void read(long history, long offset, byte[] into, int length) {
+    assertThat(base.forgotten().has(history)).as("a read of a forgotten history").isFalse();
     assertThat(offset).as("a read's offset").isGreaterThanOrEqualTo(base.cutoff(history).offset());
     assertThat(offset + length).as("a read's end").isLessThanOrEqualTo(confirmed.get(history));
     System.arraycopy(recording.history(history).bytes(), (int) offset, into, 0, length);

@@ -79,7 +79,7 @@ final class NeedsRequests {
       refuse();
     } else if (asked != null && asked.base == surveyed.newest().number()) {
       current = asked;
-      survey = checker.survey(asked.lastWatchId, asked.goneAfterMicros);
+      survey = checker.survey(asked.lastWatchId, asked.goneAfterMicros, Integer.MAX_VALUE);
       watchIds = new HashMap<>(outbox.watchIds());
       watchIds.values().removeIf(id -> id > asked.lastWatchId);
     }

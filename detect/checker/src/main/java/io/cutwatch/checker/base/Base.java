@@ -4,6 +4,7 @@ import io.cutwatch.checker.HistorySource;
 import io.cutwatch.checker.derived.FlagsOnly;
 import io.cutwatch.history.HistoryFormat;
 import io.cutwatch.model.Arming;
+import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.Detection;
 import io.cutwatch.model.Gap;
 import io.cutwatch.model.HistoryIds;
@@ -47,6 +48,17 @@ public final class Base {
       new Long2ObjectHashMap<>(0, Hashing.DEFAULT_LOAD_FACTOR, false);
 
   private final long latestWall;
+
+  /**
+   * As its readers take it. That of the contents may be later, if it {@link #recalling recalls}.
+   */
+  private final Forgotten forgotten;
+
+  /** By history, the preludes of those that it recalls. */
+  private final Map<Long, byte[]> recalled;
+
+  private @Nullable Base lastRecalling;
+
   private final long untraceablyHiddenThrough;
   private @Nullable Map<Condition, List<Contents.WatchEntry>> byCondition;
   private @Nullable Set<FlagKind> abridgedAnywhere;
@@ -54,6 +66,17 @@ public final class Base {
   private final Map<Condition, Optional<Blindness>> blindnesses = new HashMap<>();
 
   private Base(BaseBytes bytes, long number, Contents contents) {
+    this(bytes, number, contents, contents.forgotten(), Map.of());
+  }
+
+  private Base(
+      BaseBytes bytes,
+      long number,
+      Contents contents,
+      Forgotten forgotten,
+      Map<Long, byte[]> recalled) {
+    this.forgotten = forgotten;
+    this.recalled = recalled;
     // Shards and decode tasks read at once.
     this.bytes =
         (base, offset, length) -> {
@@ -65,7 +88,7 @@ public final class Base {
     this.contents = contents.withHistories(histories);
     histories.putAll(contents.histories());
     cutoffs = contents.histories().values().stream().map(Contents.HistoryEntry::cutoff).toList();
-    latestWall = cutoffs.stream().mapToLong(Cutoff::wall).max().orElse(HistoryFormat.NO_WALL);
+    latestWall = cutoffs.stream().mapToLong(Cutoff::wall).reduce(forgotten.latestWall(), Math::max);
     long untraced = contents.untraced().values().stream().mapToLong(t -> t + 1).max().orElse(0);
     untraceablyHiddenThrough = Math.min(untraced, contents.hiddenThrough());
   }
@@ -75,6 +98,52 @@ public final class Base {
    */
   public static Base read(BaseBytes bytes, long number, long length) {
     return length == 0 ? START : new Base(bytes, number, Contents.read(bytes, number, length));
+  }
+
+  /**
+   * The same base for a checker that began at an earlier one, and so has timelines of processes
+   * that this one has forgotten. It has their entries and preludes from that one, which must have
+   * all of their histories.
+   */
+  public synchronized Base recalling(Base earlier) {
+    if (forgotten.generation() == earlier.forgotten.generation()) {
+      return this;
+    }
+    if (lastRecalling == null
+        || lastRecalling.forgotten.generation() != earlier.forgotten.generation()) {
+      Map<Long, Contents.HistoryEntry> entries = new HashMap<>(histories);
+      Map<Long, byte[]> preludes = new HashMap<>();
+      earlier.histories.forEach(
+          (history, entry) -> {
+            if (!histories.containsKey(history)
+                && (earlier.recalls(history) || forgotten.has(history))) {
+              entries.put(history, entry.asRecalled());
+              preludes.put(history, earlier.prelude(history));
+            }
+          });
+      lastRecalling =
+          new Base(bytes, number, contents.withHistories(entries), earlier.forgotten, preludes);
+    }
+    return lastRecalling;
+  }
+
+  /** Whether it has this history only for the sake of an earlier base. No watch needs it. */
+  public boolean recalls(long history) {
+    return recalled.containsKey(history);
+  }
+
+  public boolean recallsAny() {
+    return !recalled.isEmpty();
+  }
+
+  /** Those of which it has nothing else. */
+  public Forgotten forgotten() {
+    return forgotten;
+  }
+
+  /** The {@link Forgotten#generation} of the base as it is stored, whatever it recalls. */
+  public long generation() {
+    return contents.forgotten().generation();
   }
 
   /** Whether the base stands for no history at all. */
@@ -168,9 +237,14 @@ public final class Base {
 
   public byte[] prelude(long history) {
     Contents.HistoryEntry entry = histories.get(history);
-    return entry == null
-        ? new byte[0]
-        : bytes.read(number, entry.preludeAt(), entry.preludeBytes());
+    return entry == null ? new byte[0] : readPrelude(entry, 0, entry.preludeBytes());
+  }
+
+  private byte[] readPrelude(Contents.HistoryEntry entry, long offset, int length) {
+    byte[] own = recalled.get(entry.cutoff().history());
+    return own == null
+        ? bytes.read(number, entry.preludeAt() + offset, length)
+        : Arrays.copyOfRange(own, (int) offset, (int) offset + length);
   }
 
   /** The length of a prelude and the rest, when the store has so many bytes of the history. */
@@ -200,7 +274,7 @@ public final class Base {
     }
     if (early > 0) {
       System.arraycopy(into, 0, into, early, length - early);
-      System.arraycopy(bytes.read(number, entry.preludeAt() + offset, early), 0, into, 0, early);
+      System.arraycopy(readPrelude(entry, offset, early), 0, into, 0, early);
     }
   }
 
@@ -294,6 +368,7 @@ public final class Base {
     }
     // Format 1 did not count what it left out, and all that descend from it have untraced times.
     return untraced().isEmpty()
+        && generation() == 0
         && hasWholeCounts()
         && FlagsOnly.recorded(condition).terms().stream()
             .map(FlagKind::of)
@@ -421,7 +496,7 @@ public final class Base {
     return contents.counts().layers().stream().map(layer -> layer.scan(bytes)).toList();
   }
 
-  boolean hasForgotten() {
+  boolean hasForgottenCounts() {
     return contents.counts().ages().hasForgotten();
   }
 
@@ -449,7 +524,14 @@ public final class Base {
 
   /** Whether all that the detection knows of one of its intervals is in the cut. */
   public boolean hasAnIntervalOf(Detection detection) {
-    return detection.cut().stream()
-        .anyMatch(entry -> entry.until() <= cutoff(HistoryIds.parse(entry.history())).position());
+    return detection.cut().stream().anyMatch(this::hasInterval);
+  }
+
+  private boolean hasInterval(CutEntry interval) {
+    long history = HistoryIds.parse(interval.history());
+    Long end = interval.endMicros();
+    return histories.containsKey(history)
+        ? interval.until() <= cutoff(history).position()
+        : forgotten.has(history) || (end != null && forgotten.mayHaveUnnamed(end));
   }
 }

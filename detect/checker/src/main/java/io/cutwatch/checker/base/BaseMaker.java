@@ -1,10 +1,13 @@
 package io.cutwatch.checker.base;
 
 import io.cutwatch.checker.HistorySource;
+import io.cutwatch.checker.derived.FlagsOnly;
 import io.cutwatch.model.RunFacts;
 import io.cutwatch.watch.Condition;
 import io.cutwatch.watch.ConditionParser;
+import io.cutwatch.watch.Term;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +30,7 @@ public final class BaseMaker {
   private final List<Needs> needs;
   private final @Nullable List<String> roster;
   private final Cut cut;
+  private Set<Long> leaving = Set.of();
 
   /**
    * Finds the cut.
@@ -47,6 +51,7 @@ public final class BaseMaker {
     source = parent.over(stored);
     parent.cutoffs().forEach(at -> lengths.put(at.history(), parent.length(at.history(), 0)));
     confirmed.forEach((history, length) -> lengths.put(history, parent.length(history, length)));
+    lengths.keySet().removeIf(parent.forgotten()::has);
     var lost =
         facts.losses().stream()
             .map(RunFacts.Loss::history)
@@ -68,6 +73,14 @@ public final class BaseMaker {
         .mapToLong(checker -> checker.spare().getOrDefault(history, 0L))
         .min()
         .orElse(Long.MAX_VALUE);
+  }
+
+  /**
+   * The new base is to forget these histories. It must be the parent's successor, every checker
+   * must find them {@link Needs#forgettable}, and no process may be able to go on with one.
+   */
+  public void forget(Set<Long> histories) {
+    leaving = histories;
   }
 
   /** Whether the cut is beyond the parent's. */
@@ -108,13 +121,18 @@ public final class BaseMaker {
 
     var out = new Output(sink);
     CountsWriter writer = parent.nextCounts(forgetting, out);
+    Forgotten forgotten = forgottenAfter(coverages.values());
     var preludeMaker =
-        new PreludeMaker(parent, source, List.copyOf(conditions.values()), roster, cut, writer);
+        new PreludeMaker(
+            parent, source, List.copyOf(conditions.values()), roster, cut, writer, forgotten);
 
     Map<Long, Contents.HistoryEntry> histories = new LinkedHashMap<>();
-    boolean droppedTables = false;
+    boolean droppedTables = !leaving.isEmpty();
+    boolean keepsFirstNews = parent.keepsFirstNews();
     for (long history : lengths.keySet()) {
-      if (cut.bytes(history) > 0) {
+      if (leaving.contains(history)) {
+        keepsFirstNews &= !cut.leaveOutNewsOf(history);
+      } else if (cut.bytes(history) > 0) {
         var entry = preludeMaker.condense(history, out);
         histories.put(history, entry);
         droppedTables |= !entry.tables().keySet().containsAll(parent.tables(history).keySet());
@@ -133,7 +151,10 @@ public final class BaseMaker {
             uncounted.add(before[uncounted.size()] + more.uncounted);
           }
           var sights = parent.blindness(condition).map(Blindness::firstSights).orElse(Map.of());
-          watches.put(watch, new Contents.WatchEntry(id, coverage, uncounted, sights));
+          watches.put(
+              watch,
+              new Contents.WatchEntry(
+                  id, coverage.without(forgotten), uncounted, forgotten.strikeFrom(sights)));
         });
     long hidden = Math.max(parent.hiddenThrough(), cut.hiddenThrough());
     Map<Long, Long> untraced = new TreeMap<>(cut.untraced());
@@ -143,15 +164,46 @@ public final class BaseMaker {
                 true,
                 hidden,
                 parent.hasUnnamedLosses(),
-                untraced,
-                parent.keepsFirstNews(),
+                forgotten.strikeFrom(untraced),
+                keepsFirstNews,
                 counts,
                 histories,
-                watches)
+                watches,
+                forgotten)
             .encode(out.offset()));
     return counts.layers().stream()
         .map(CountLayer::base)
         .filter(base -> base != CountLayer.OWN_BASE)
         .collect(Collectors.toSet());
+  }
+
+  private Forgotten forgottenAfter(Collection<WatchCoverage> watches) {
+    Forgotten before = parent.forgotten();
+    if (leaving.isEmpty()) {
+      return before;
+    }
+    List<Cutoff> ends = leaving.stream().sorted().map(parent::cutoff).toList();
+    List<Remnant> remnants = ends.stream().map(end -> new Remnant(parent, end.history())).toList();
+    Set<String> names = roster == null ? null : Set.copyOf(roster);
+    Map<String, List<Forgotten.Totals>> totals = new TreeMap<>();
+    for (WatchCoverage watch : watches) {
+      Condition given = ConditionParser.parse(watch.condition());
+      Condition condition = FlagsOnly.recorded(given);
+      List<Forgotten.Totals> byTerm = new ArrayList<>();
+      for (Term term : condition.terms()) {
+        Forgotten.Totals sum = before.totalsOf(given, byTerm.size());
+        for (int i = 0; i < ends.size(); i++) {
+          String process = ends.get(i).process();
+          if (condition.applies(term, process) && !term.leavesOut(process, names)) {
+            sum = sum.plus(remnants.get(i).totalsOf(term));
+          }
+        }
+        byTerm.add(sum);
+      }
+      if (!byTerm.stream().allMatch(Forgotten.Totals.NONE::equals)) {
+        totals.put(watch.condition(), byTerm);
+      }
+    }
+    return before.and(parent.number() + 1, ends, totals);
   }
 }

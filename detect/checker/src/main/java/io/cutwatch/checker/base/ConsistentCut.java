@@ -13,6 +13,7 @@ import static io.cutwatch.history.HistoryFormat.SKIP;
 import io.cutwatch.checker.HistorySource;
 import io.cutwatch.history.CorruptHistoryException;
 import io.cutwatch.history.HistoryDecoder;
+import io.cutwatch.history.PeerNumbers;
 import io.cutwatch.model.HistoryIds;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -42,6 +43,11 @@ final class ConsistentCut implements Cut {
 
   private final HistorySource source;
   private final Set<Long> lost;
+  private final Forgotten forgotten;
+
+  /** Stands for every forgotten sender. All of its history is in the cut. */
+  private final Edge forgottenSender;
+
   private final Set<Long> silent = new HashSet<>();
 
   /**
@@ -76,6 +82,9 @@ final class ConsistentCut implements Cut {
     silent.addAll(ended);
     this.source = source;
     this.lost = lost;
+    forgotten = parent.forgotten();
+    forgottenSender = new Edge(0, 0, 0, 0, 0);
+    forgottenSender.time = Long.MAX_VALUE;
     preludesAreWhole = parent.hiddenThrough() == 0 && parent.untraced().isEmpty();
     int share = Math.min(MAX_BUFFER_BYTES, ALL_BUFFERS_BYTES / Math.max(1, lengths.size()));
     int bufferBytes = Math.max(2 * HistoryDecoder.MAX_RECORD_BYTES, share);
@@ -124,6 +133,11 @@ final class ConsistentCut implements Cut {
   @Override
   public long[] newsOfSuspects(long history) {
     return edgeOf(history).suspects.receives();
+  }
+
+  @Override
+  public boolean leaveOutNewsOf(long history) {
+    return edgeOf(history).suspects.leaveOut();
   }
 
   @Override
@@ -203,7 +217,8 @@ final class ConsistentCut implements Cut {
     }
 
     Edge sender() {
-      return peers.get((int) replay.record.argument());
+      int place = replay.sender();
+      return place == PeerNumbers.FORGOTTEN ? forgottenSender : peers.get(place);
     }
 
     /** Returns whether anything changed that another edge may be waiting for. */
@@ -303,8 +318,8 @@ final class ConsistentCut implements Cut {
         hear(sender(), replay.record);
       } else if (type == OPEN) {
         name = replay.record.text();
-      } else if (type == PEER) {
-        peers.add(edgeOf(replay.record.id()));
+      } else if (type == PEER && replay.record.argument() == 0) {
+        peers.add(forgotten.has(replay.record.id()) ? forgottenSender : edgeOf(replay.record.id()));
       } else if (type == GAP) {
         inHole = true;
         holeStart = replay.record.time();

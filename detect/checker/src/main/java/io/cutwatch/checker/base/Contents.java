@@ -39,16 +39,19 @@ record Contents(
     boolean keepsFirstNews,
     Counts counts,
     Map<Long, HistoryEntry> histories,
-    Map<String, WatchEntry> watches) {
+    Map<String, WatchEntry> watches,
+    Forgotten forgotten) {
   static final Contents EMPTY =
-      new Contents(true, 0, false, Map.of(), true, Counts.NONE, Map.of(), Map.of());
+      new Contents(
+          true, 0, false, Map.of(), true, Counts.NONE, Map.of(), Map.of(), Forgotten.NOBODY);
 
   /**
    * From 5, preludes have records of history format 3, and what came before a restart, and counts
    * have ages. From 6, it says which flags its preludes abridge, where late watches first saw each
-   * history, what the keys under TWICE are, and how many parts the keys have.
+   * history, what the keys under TWICE are, and how many parts the keys have. From 7, it has what
+   * is {@link Forgotten}, and preludes skip the numbers of those peers.
    */
-  private static final int VERSION = 6;
+  private static final int VERSION = 7;
 
   /**
    * One history's part of a base.
@@ -78,6 +81,21 @@ record Contents(
                   Collectors.toUnmodifiableMap(
                       table -> table.getKey().intern(), Map.Entry::getValue));
     }
+
+    /** Another's last event follows its own, and its counts are gone. */
+    HistoryEntry asRecalled() {
+      var end =
+          new Cutoff(
+              cutoff.history(),
+              cutoff.process(),
+              cutoff.offset(),
+              cutoff.time(),
+              cutoff.position(),
+              cutoff.wall(),
+              0);
+      return new HistoryEntry(
+          end, preludeAt, preludeBytes, Map.of(), omitted, abridged, firstHolds, partCounts);
+    }
   }
 
   /**
@@ -101,7 +119,15 @@ record Contents(
 
   Contents withHistories(Map<Long, HistoryEntry> same) {
     return new Contents(
-        wholeCounts, hiddenThrough, unnamedLosses, untraced, keepsFirstNews, counts, same, watches);
+        wholeCounts,
+        hiddenThrough,
+        unnamedLosses,
+        untraced,
+        keepsFirstNews,
+        counts,
+        same,
+        watches,
+        forgotten);
   }
 
   /** The bytes that end a base which has so many before them. */
@@ -118,6 +144,7 @@ record Contents(
     histories.values().forEach(history -> put(out, history));
     out.number(watches.size());
     watches.values().forEach(watch -> put(out, watch));
+    forgotten.write(out);
     return out.fixed(offset, Long.BYTES).toByteArray();
   }
 
@@ -165,7 +192,8 @@ record Contents(
         keepsFirstNews,
         counts,
         histories,
-        watches);
+        watches,
+        version < 7 ? Forgotten.NOBODY : Forgotten.read(in));
   }
 
   /** Format 1 has the table's place where a later one has its number, so this gives it one. */

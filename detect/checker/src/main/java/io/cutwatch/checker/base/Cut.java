@@ -27,6 +27,11 @@ interface Cut {
     return new long[0];
   }
 
+  /** The history gets no prelude. Returns whether it had heard of any suspect. */
+  default boolean leaveOutNewsOf(long history) {
+    return false;
+  }
+
   /** By history, the latest of its suspects whose news some prelude leaves out. */
   default Map<Long, Long> untraced() {
     return Map.of();

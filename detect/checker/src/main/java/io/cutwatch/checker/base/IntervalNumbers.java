@@ -47,7 +47,7 @@ public final class IntervalNumbers {
   /** Whether {@link #startedInCut} may be too low, since the part's keys once rested. */
   public boolean mayHaveForgotten(
       String process, Set<GroundTerm> part, Map<String, String> bindings) {
-    Bound bound = base.hasForgotten() ? bind(process, part, bindings) : null;
+    Bound bound = base.hasForgottenCounts() ? bind(process, part, bindings) : null;
     return bound != null && base.mayHaveForgotten(bound.shape, bound.keys);
   }
 

@@ -19,6 +19,12 @@ public record KeptBases(Base oldest, Base newest) {
     return trimmed >= 0 && made >= 0 && trimmed + made > 0;
   }
 
+  /** Both as a checker must see them that has the processes of this base. */
+  public KeptBases recalling(Base earlier) {
+    Base first = oldest.recalling(earlier);
+    return new KeptBases(first, newest.recalling(first));
+  }
+
   /** A watch that is added late checks all history that is kept. */
   public Base of(Arming arming) {
     return newest.covers(arming) ? newest : oldest;

@@ -31,11 +31,13 @@ final class LamportCut implements Cut {
       List<Needs> needs, Base parent, Map<Long, Long> confirmed, LongUnaryOperator spare) {
     var cut = new LamportCut(parent);
     long time = Long.MAX_VALUE;
+    Forgotten forgotten = parent.forgotten();
     for (Needs checker : needs) {
       Needs.TimeCut offer = checker.timeCut();
       if (offer == null
           || !offer.nearlyLargest()
           || offer.readBytes().entrySet().stream()
+              .filter(read -> !forgotten.has(read.getKey()))
               .anyMatch(read -> read.getValue() > confirmed.getOrDefault(read.getKey(), 0L))) {
         return null;
       }
@@ -45,6 +47,7 @@ final class LamportCut implements Cut {
           .readBytes()
           .forEach((id, read) -> cut.bytes.merge(id, parent.length(id, read), Math::max));
     }
+    cut.bytes.keySet().removeIf(forgotten::has);
     for (long history : cut.bytes.keySet()) {
       cut.times.put(history, Math.min(time, spare.applyAsLong(history)));
     }

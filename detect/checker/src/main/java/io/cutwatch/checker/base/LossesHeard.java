@@ -81,6 +81,14 @@ final class LossesHeard {
     }
   }
 
+  /** No prelude will have this history's news. Returns whether it had any. */
+  boolean leaveOut() {
+    for (LossesHeard origin : heard.keySet()) {
+      origin.untracedThrough = Math.max(origin.untracedThrough, latest(origin, Long.MAX_VALUE));
+    }
+    return !heard.isEmpty();
+  }
+
   /** The latest of this history's suspects whose news some prelude leaves out, or 0. */
   long untracedThrough() {
     return untracedThrough;

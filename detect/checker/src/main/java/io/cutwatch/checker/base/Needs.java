@@ -1,5 +1,6 @@
 package io.cutwatch.checker.base;
 
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -13,13 +14,22 @@ import org.jspecify.annotations.Nullable;
  * @param ended the histories whose process has ended, or of which no more will come
  * @param timeCut null if the run has lost records, which only a search can allow for
  * @param holds why the watches that need old history do so
+ * @param forgettable the histories that the next base can do without, if those are many
  */
 public record Needs(
     Map<Long, Long> spare,
     Set<Long> ended,
     @Nullable TimeCut timeCut,
     List<WatchCoverage> coverages,
-    List<Hold> holds) {
+    List<Hold> holds,
+    Set<Long> forgettable) {
+  /** Those that all of a run's checkers can do without. */
+  public static Set<Long> forgettableByAll(List<Needs> all) {
+    Set<Long> common = new HashSet<>(all.isEmpty() ? Set.of() : all.get(0).forgettable);
+    all.forEach(each -> common.retainAll(each.forgettable));
+    return common;
+  }
+
   /** Whether the watches need nothing in this base's cut. */
   public boolean spares(Base base) {
     return base.cutoffs().stream().allMatch(this::spares);

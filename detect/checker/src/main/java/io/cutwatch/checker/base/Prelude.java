@@ -27,6 +27,7 @@ import static java.util.Objects.requireNonNull;
 import io.cutwatch.checker.index.KeySpelling;
 import io.cutwatch.history.HistoryDecoder;
 import io.cutwatch.history.HistoryFormat;
+import io.cutwatch.history.PeerNumbers;
 import io.cutwatch.history.Provenance;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -38,6 +39,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,7 +66,11 @@ final class Prelude {
    * @param silent the histories whose last word is kept, since no later one will stand for it
    */
   record Wanted(
-      Set<FlagKind> watched, Set<FlagKind> negated, Set<FlagKind> tests, Set<Long> silent) {}
+      Set<FlagKind> watched,
+      Set<FlagKind> negated,
+      Set<FlagKind> tests,
+      Set<Long> silent,
+      Forgotten forgotten) {}
 
   /** The last changes of one flag's keys. A key is a Long if it is a number, and else its text. */
   private static final class Changes {
@@ -138,7 +146,11 @@ final class Prelude {
   private final Wanted wanted;
   private final long[] receives;
   private final BitSet silentPeers = new BitSet();
+  private final BitSet forgottenPeers = new BitSet();
+
+  /** By the sender's id. */
   private final Map<Long, Kept> lastWords = new HashMap<>();
+
   private final ByKind<Changes> changes;
   private final KeptValues values;
   private final ByKind<Boolean> isGauge =
@@ -181,15 +193,8 @@ final class Prelude {
   void take(int type) {
     HistoryDecoder record = replay.record;
     switch (type) {
-      case HEARD -> {
-        if (Arrays.binarySearch(receives, replay.offset()) >= 0) {
-          rare.add(keep(type));
-        } else if (tainted || silentPeers.get((int) record.argument())) {
-          lastWords.merge(
-              record.argument(), keep(type), (a, b) -> a.number() >= b.number() ? a : b);
-        }
-      }
-      case PEER -> silentPeers.set(replay.peers.size() - 1, wanted.silent().contains(record.id()));
+      case HEARD -> receive(replay.sender());
+      case PEER -> peer(record);
       case OPEN -> open(record);
       case NOTE -> note = record.text();
       case RAISE, LOWER, RAISE_KEY, LOWER_KEY -> change(type);
@@ -222,6 +227,26 @@ final class Prelude {
   void skipReceives() {
     if (receives.length == 0 && !tainted) {
       replay.skipReceives(silentPeers);
+    }
+  }
+
+  private void receive(int sender) {
+    if (sender == PeerNumbers.FORGOTTEN || forgottenPeers.get(sender)) {
+      return;
+    }
+    if (Arrays.binarySearch(receives, replay.offset()) >= 0) {
+      rare.add(keep(HEARD));
+    } else if (tainted || silentPeers.get(sender)) {
+      lastWords.merge(
+          replay.peers.getLong(sender), keep(HEARD), (a, b) -> a.number() >= b.number() ? a : b);
+    }
+  }
+
+  private void peer(HistoryDecoder record) {
+    if (record.argument() == 0) {
+      int place = replay.peers.size() - 1;
+      forgottenPeers.set(place, wanted.forgotten().has(record.id()));
+      silentPeers.set(place, !forgottenPeers.get(place) && wanted.silent().contains(record.id()));
     }
   }
 
@@ -342,7 +367,7 @@ final class Prelude {
   byte[] finish() {
     head(OPEN, openBits | (keySpelling.hasOldKey() ? HistoryFormat.OPEN_OLD_SPELLING : 0));
     out.writeBytes(openFields.toByteArray());
-    replay.peers.forEachOrderedLong(peer -> head(PEER, 0).fixed(peer, ID_BYTES));
+    writePeers();
     for (int flag = 0; flag < replay.flags.size(); flag++) {
       head(FLAG, replay.shapes.getLong(flag)).text(replay.flags.get(flag));
     }
@@ -371,6 +396,46 @@ final class Prelude {
       head(MARK, endMark).number(0);
     }
     return out.toByteArray();
+  }
+
+  private void writePeers() {
+    BitSet skipped = wanted.forgotten().isEmpty() ? new BitSet() : supersededPeers();
+    skipped.or(forgottenPeers);
+    int next = 0;
+    for (int place = skipped.nextClearBit(0);
+        place < replay.peers.size();
+        place = skipped.nextClearBit(place + 1)) {
+      skipPeers(replay.peerNumbers.getInt(place) - next);
+      head(PEER, 0).fixed(replay.peers.getLong(place), ID_BYTES);
+      next = replay.peerNumbers.getInt(place) + 1;
+    }
+    skipPeers(replay.peerCount() - next);
+  }
+
+  /**
+   * A probe that has met very many peers numbers them afresh, and never uses the old numbers again.
+   */
+  private BitSet supersededPeers() {
+    Set<Long> used =
+        Stream.concat(rare.stream(), lastWords.values().stream())
+            .filter(kept -> kept.type() == HEARD)
+            .map(Kept::argument)
+            .collect(Collectors.toSet());
+    var superseded = new BitSet();
+    var later = new LongHashSet();
+    for (int place = replay.peers.size() - 1; place >= 0; place--) {
+      superseded.set(
+          place,
+          !later.add(replay.peers.getLong(place))
+              && !used.contains((long) replay.peerNumbers.getInt(place)));
+    }
+    return superseded;
+  }
+
+  private void skipPeers(int count) {
+    if (count > 0) {
+      head(PEER, count).fixed(0, ID_BYTES);
+    }
   }
 
   private void write(Kept kept) {

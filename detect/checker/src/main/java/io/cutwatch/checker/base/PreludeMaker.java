@@ -49,7 +49,8 @@ final class PreludeMaker {
       List<Condition> conditions,
       @Nullable List<String> roster,
       Cut cut,
-      CountsWriter counts) {
+      CountsWriter counts,
+      Forgotten forgotten) {
     this.roster = roster == null ? null : Set.copyOf(roster);
     this.cut = cut;
     this.counts = counts;
@@ -79,7 +80,8 @@ final class PreludeMaker {
             flagsOf(terms.stream()),
             flagsOf(terms.stream().filter(Term::negated)),
             flagsOf(terms.stream().filter(term -> LocalTest.isNamed(term.flag()))),
-            cut.silent());
+            cut.silent(),
+            forgotten);
   }
 
   /** Parts follow from the terms and orders alone, and hundreds of watches may have the same. */

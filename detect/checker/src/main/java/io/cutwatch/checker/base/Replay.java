@@ -11,9 +11,11 @@ import io.cutwatch.checker.HistorySource;
 import io.cutwatch.history.CorruptHistoryException;
 import io.cutwatch.history.HistoryDecoder;
 import io.cutwatch.history.HistoryFormat;
+import io.cutwatch.history.PeerNumbers;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import org.agrona.collections.IntArrayList;
 import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +24,11 @@ final class Replay {
   private static final int RECEIVES_AT_ONCE = 32;
 
   final HistoryDecoder record = new HistoryDecoder();
+
+  /** By their places, the ids of the peers, and their numbers. */
   final LongArrayList peers = new LongArrayList();
+
+  final IntArrayList peerNumbers = new IntArrayList();
   final List<String> flags = new ArrayList<>();
 
   /** For each of the flags, the argument of its record. */
@@ -38,6 +44,7 @@ final class Replay {
   /** For each of the flags, its plain kind and then its keyed one. */
   private final List<FlagKind> kinds = new ArrayList<>();
 
+  private PeerNumbers numbers = PeerNumbers.ALL_KEPT;
   private @Nullable String key;
   private long bufferOffset;
   private long bufferEnd;
@@ -84,23 +91,38 @@ final class Replay {
    * Passes over receives, several times faster than {@link #next}, which must read any that it
    * leaves. Of the getters, only the time and the offset follow it.
    *
-   * @param wanted it stops at a receive from one of these peers
+   * @param wanted it stops at a receive from a peer with one of these places
    */
   void skipReceives(BitSet wanted) {
     for (int passed = RECEIVES_AT_ONCE; passed == RECEIVES_AT_ONCE && type != NOTE; ) {
       int from = record.offset();
       long time = record.time();
-      int count = record.nextReceives(peers.size(), senders, times, 0, RECEIVES_AT_ONCE);
+      int count = record.nextReceives(peerCount(), senders, times, 0, RECEIVES_AT_ONCE);
       passed = count == 0 || (wanted.isEmpty() && times[2 * count - 2] <= lastTime) ? count : 0;
-      while (passed < count && times[2 * passed] <= lastTime && !wanted.get(senders[passed])) {
+      while (passed < count && times[2 * passed] <= lastTime && !isAmong(senders[passed], wanted)) {
         passed++;
       }
       if (passed < count) {
         record.resume(record.direct(), time, record.position(), record.wall());
         record.feed(buffer, from, (int) (bufferEnd - bufferOffset));
-        record.nextReceives(peers.size(), senders, times, 0, passed);
+        record.nextReceives(peerCount(), senders, times, 0, passed);
       }
     }
+  }
+
+  private boolean isAmong(int peer, BitSet places) {
+    int place = numbers.placeOf(peer);
+    return place != PeerNumbers.FORGOTTEN && places.get(place);
+  }
+
+  /** How many numbers the history has given to peers. */
+  int peerCount() {
+    return peers.size() + numbers.forgotten();
+  }
+
+  /** The place of a receive's sender, or {@link PeerNumbers#FORGOTTEN}. */
+  int sender() {
+    return numbers.placeOf((int) record.argument());
   }
 
   /** As {@link HistoryDecoder#next}, but INCOMPLETE only at the end. */
@@ -123,10 +145,13 @@ final class Replay {
     if (isBeyondLimit()) {
       endAtLastWholeRecord();
     } else if (type == HistoryDecoder.HEARD || isChange()) {
-      if (record.argument() >= (type == HistoryDecoder.HEARD ? peers.size() : flags.size())) {
+      if (record.argument() >= (type == HistoryDecoder.HEARD ? peerCount() : flags.size())) {
         throw new CorruptHistoryException("a record uses a peer or flag that was never declared");
       }
+    } else if (type == PEER && record.argument() > 0) {
+      numbers = numbers.skipping(peers.size(), record.argument());
     } else if (type == PEER) {
+      peerNumbers.addInt(peerCount());
       peers.addLong(record.id());
     } else if (type == FLAG) {
       flags.add(record.text());

@@ -36,4 +36,9 @@ public record WatchCoverage(
     List<Gap> either = Stream.concat(missed.stream(), other.missed.stream()).distinct().toList();
     return new WatchCoverage(watch, condition, either, blindMicros, skipped || other.skipped, both);
   }
+
+  WatchCoverage without(Forgotten forgotten) {
+    return new WatchCoverage(
+        watch, condition, missed, blindMicros, skipped, forgotten.strikeFrom(vouched));
+  }
 }

@@ -20,11 +20,13 @@ final class BlockCache {
   /** An encoder's buffers are several times the size of a block. */
   private final ArrayDeque<PageEncoder> encoders = new ArrayDeque<>(0);
 
+  private final ForgottenPeers forgottenPeers;
   private long limitBytes;
   private long bytesLeft;
   private long decodedBytes;
 
-  BlockCache(long bytes) {
+  BlockCache(long bytes, ForgottenPeers forgottenPeers) {
+    this.forgottenPeers = forgottenPeers;
     limitBytes = bytes;
     bytesLeft = bytes;
   }
@@ -44,7 +46,7 @@ final class BlockCache {
   }
 
   synchronized PageEncoder lendEncoder() {
-    return encoders.isEmpty() ? new PageEncoder(null) : encoders.pop();
+    return encoders.isEmpty() ? new PageEncoder(null, forgottenPeers) : encoders.pop();
   }
 
   /**

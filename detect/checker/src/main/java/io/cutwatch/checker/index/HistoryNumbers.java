@@ -1,6 +1,7 @@
 package io.cutwatch.checker.index;
 
 import java.util.Arrays;
+import java.util.function.LongPredicate;
 import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.LongArrayList;
 
@@ -21,8 +22,13 @@ final class HistoryNumbers {
   /** By a history's hash, the number that was last found. */
   private int[] guesses = new int[1];
 
+  private final LongPredicate isForgotten;
   private boolean refused;
   private boolean overflowed;
+
+  HistoryNumbers(LongPredicate isForgotten) {
+    this.isForgotten = isForgotten;
+  }
 
   /** Whether some history had been refused a number by the last {@link #settle}. */
   boolean hasOverflowed() {
@@ -35,12 +41,12 @@ final class HistoryNumbers {
   }
 
   /**
-   * Gives it a number if it has none, or returns {@link #NONE} if none is left. Tasks may call this
-   * at once.
+   * Gives it a number if it has none, or returns {@link #NONE} if none is left or it is forgotten.
+   * Tasks may call this at once.
    */
   int of(long history) {
     int number = find(history);
-    return number != NONE ? number : ofFresh(history);
+    return number != NONE || isForgotten.test(history) ? number : ofFresh(history);
   }
 
   private synchronized int ofFresh(long history) {

@@ -36,7 +36,9 @@ final class HistoryReader {
     state = new RecordState(tables.encoded, 0);
     transposer = new Transposer(log);
     encoder =
-        new PageEncoder(isNew ? new PageEncoder.Numbering(run.numbers(), run.flagNames()) : null);
+        new PageEncoder(
+            isNew ? new PageEncoder.Numbering(run.numbers(), run.flagNames()) : null,
+            run.forgottenPeers());
     encoder.sink = isNew ? this::add : transposer::add;
   }
 

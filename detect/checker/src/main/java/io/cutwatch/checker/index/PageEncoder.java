@@ -12,6 +12,7 @@ import static io.cutwatch.history.HistoryFormat.SKIP;
 
 import io.cutwatch.history.CorruptHistoryException;
 import io.cutwatch.history.HistoryDecoder;
+import io.cutwatch.history.PeerNumbers;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,7 @@ final class PageEncoder {
   record Numbering(HistoryNumbers histories, FlagNames flags) {}
 
   private final @Nullable Numbering numbering;
+  private final ForgottenPeers forgottenPeers;
 
   /** It gets each page, which is good only during that call. */
   Consumer<Page> sink = page -> {};
@@ -59,7 +61,8 @@ final class PageEncoder {
   private int accepted;
 
   /** {@code numbering} is null if the bytes have been encoded before, so that all is declared. */
-  PageEncoder(@Nullable Numbering numbering) {
+  PageEncoder(@Nullable Numbering numbering, ForgottenPeers forgottenPeers) {
+    this.forgottenPeers = forgottenPeers;
     this.numbering = numbering;
     draft.extend(Page.HEADER_WORDS);
   }
@@ -90,7 +93,7 @@ final class PageEncoder {
         if (!receives.hasRoom() || events.draft.size + rare.size > Page.FULL_WORDS) {
           writeWaiting(history);
         }
-        receives.readSome(record, firstPeer(declared), declared.peerCount(), untilTime);
+        readSomeReceives(history, untilTime);
         history.reached(record);
         accepted = record.offset();
         if (numbering != null && history.isBlockDue(offsetOfIndex0 + accepted)) {
@@ -104,6 +107,29 @@ final class PageEncoder {
           && takeOne(history, bytes, offsetOfIndex0));
     } finally {
       receives.endRun(history);
+    }
+  }
+
+  private void readSomeReceives(RecordState history, long untilTime) {
+    Declarations declared = history.declared;
+    PeerNumbers peers = forgottenPeers.of(history.number());
+
+    if (peers == PeerNumbers.ALL_KEPT) {
+      receives.readSome(record, firstPeer(declared), declared.peerCount(), untilTime);
+    } else {
+      int from = receives.waiting();
+      receives.readSome(record, 0, declared.peerCount() + peers.forgotten(), untilTime);
+      receives.place(from, peers, firstPeer(declared), forgottenPeers);
+    }
+  }
+
+  private void addReceive(RecordState history) {
+    PeerNumbers peers = forgottenPeers.of(history.number());
+    int place = peers.placeOf((int) Math.min(Integer.MAX_VALUE, record.argument()));
+    if (place == PeerNumbers.FORGOTTEN) {
+      forgottenPeers.requireOld(record.sentAt());
+    } else {
+      receives.add(record, firstPeer(history.declared) + history.declared.peer(place));
     }
   }
 
@@ -141,9 +167,9 @@ final class PageEncoder {
         writeRare(history, bytes, offsetOfIndex0);
       }
     } else if (type == HistoryDecoder.HEARD) {
-      receives.add(record, firstPeer(declared) + declared.peer(record.argument()));
+      addReceive(history);
     } else if (type == PEER) {
-      addPeer(history);
+      addPeer(history, offsetOfIndex0 + record.offset());
     } else if (type != HistoryDecoder.INCOMPLETE) {
       takeRare(type, history, bytes, offsetOfIndex0);
     }
@@ -158,6 +184,9 @@ final class PageEncoder {
   private void takeRare(int type, RecordState history, byte[] bytes, long offsetOfIndex0) {
     if (type == RAISED_TWICE) {
       history.declared.requireFlag(record.argument());
+    }
+    if (type == OPEN && numbering != null) {
+      forgottenPeers.requireNew(record);
     }
     writeRare(history, bytes, offsetOfIndex0);
     if (type == OPEN) {
@@ -179,8 +208,16 @@ final class PageEncoder {
     }
   }
 
-  private void addPeer(RecordState history) {
+  private void addPeer(RecordState history, long endOffset) {
     if (numbering == null) {
+      return;
+    }
+    if (record.argument() > 0 || forgottenPeers.has(record.id())) {
+      forgottenPeers.skip(
+          history.number(),
+          history.declared.peerCount(),
+          Math.max(1, record.argument()),
+          endOffset);
       return;
     }
     // Making room moves the peers, whose indexes the waiting receives have.

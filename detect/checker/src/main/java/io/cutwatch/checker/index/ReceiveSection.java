@@ -1,6 +1,7 @@
 package io.cutwatch.checker.index;
 
 import io.cutwatch.history.HistoryDecoder;
+import io.cutwatch.history.PeerNumbers;
 
 /**
  * Writes a page's {@link ReceiveRow}s. The receives of several histories wait to have their senders
@@ -45,6 +46,28 @@ final class ReceiveSection {
     waiting =
         record.nextReceives(
             firstPeer, peerCount, senders, times, waiting, waiting + AT_ONCE, untilTime);
+  }
+
+  int waiting() {
+    return waiting;
+  }
+
+  /** Turns the peers' numbers from this receive on into places, and drops the forgotten. */
+  void place(int from, PeerNumbers peers, int firstPeer, ForgottenPeers forgotten) {
+    int end = waiting;
+    int kept = from;
+    waiting = from; // If one is refused, none of them counts as read.
+    for (int i = from; i < end; i++) {
+      int place = peers.placeOf(senders[i]);
+      if (place == PeerNumbers.FORGOTTEN) {
+        forgotten.requireOld(times[2 * i + 1]);
+      } else {
+        senders[kept] = firstPeer + place;
+        times[2 * kept] = times[2 * i];
+        times[2 * kept++ + 1] = times[2 * i + 1];
+      }
+    }
+    waiting = kept;
   }
 
   /** Adds the receive that was just read. */

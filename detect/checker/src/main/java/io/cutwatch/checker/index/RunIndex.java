@@ -69,13 +69,14 @@ public final class RunIndex {
   /** The same as {@link #timelines}. Taking one from a list would load it, to check its class. */
   private Timeline[] byNumber = {};
 
-  private final HistoryNumbers numbers = new HistoryNumbers();
+  private final HistoryNumbers numbers;
   private final RunTables tables = new RunTables();
   private final Map<String, List<Timeline>> byProcess = new HashMap<>();
 
   private final List<FirstRaise> firstRaises = new ArrayList<>();
   private final Thresholds thresholds;
   private final Trimming trimming;
+  private final ForgottenPeers forgottenPeers;
   private final Attendance attendance = new Attendance(this);
   private final ReadingClock readingClock = new ReadingClock();
 
@@ -116,13 +117,15 @@ public final class RunIndex {
       Base base, HistorySource source, Scratch scratch, long memoryBytes, Thresholds thresholds) {
     this.thresholds = thresholds;
     trimming = new Trimming(this, base);
+    forgottenPeers = new ForgottenPeers(trimming::base);
     store = source;
+    numbers = new HistoryNumbers(base.forgotten()::has);
     this.scratch = scratch;
     noMarks = new Marks(scratch);
     log = new PageLog(this, 0);
     revisit = new Revisit(this);
     revisit.resize(logBytes(memoryBytes));
-    cache = new BlockCache(memoryBytes / 8);
+    cache = new BlockCache(memoryBytes / 8, forgottenPeers);
     intake = new Intake(this, memoryBytes / 16);
     passes = new Passes(this, intake);
     frontier = log.frontier;
@@ -297,11 +300,14 @@ public final class RunIndex {
     return byNumber[number];
   }
 
-  /** False for a history beyond the most that a run can have. It is never read. */
+  /**
+   * False for a history that is forgotten, or beyond the most that a run can have. It is never
+   * read.
+   */
   private boolean admits(long history) {
     boolean known = numbers.hasOverflowed();
     boolean admitted = numbers.of(history) != HistoryNumbers.NONE;
-    if (!admitted && !known) {
+    if (!admitted && !known && !forgottenPeers.has(history)) {
       addNamedTimelines();
       changed();
     }
@@ -325,6 +331,7 @@ public final class RunIndex {
   void addNamedTimelines() {
     for (int number = timelines.size(), count = numbers.settle(); number < count; number++) {
       tables.add(number);
+      forgottenPeers.add(number);
       log.cover(number + 1);
       if (number == byNumber.length) {
         byNumber = Arrays.copyOf(byNumber, 2 * number + 2);
@@ -554,6 +561,10 @@ public final class RunIndex {
     return noMarks;
   }
 
+  ForgottenPeers forgottenPeers() {
+    return forgottenPeers;
+  }
+
   EndedPeers endedPeers() {
     return endedPeers;
   }
@@ -607,6 +618,7 @@ public final class RunIndex {
     attendance.save(out);
     out.put(timelines.stream().mapToLong(Timeline::history).toArray(), timelines.size());
     timelines.forEach(timeline -> timeline.save(out));
+    timelines.forEach(timeline -> forgottenPeers.save(out, timeline.number()));
     out.put(opened.stream().mapToInt(Timeline::number).toArray(), opened.size());
     out.put(ageNanos).put(firstHole).put(firstRaises.size());
     firstRaises.forEach(first -> out.put(first.timeline.number()).put(first.flag).put(first.time));
@@ -621,6 +633,7 @@ public final class RunIndex {
       timeline(history);
     }
     timelines.forEach(timeline -> timeline.load(in));
+    timelines.forEach(timeline -> forgottenPeers.load(in, timeline.number()));
     for (int number : in.nextInts()) {
       opened(numbered(number));
     }

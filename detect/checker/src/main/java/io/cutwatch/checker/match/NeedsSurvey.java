@@ -6,6 +6,7 @@ import io.cutwatch.checker.base.Needs;
 import io.cutwatch.checker.base.WatchCoverage;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
+import io.cutwatch.checker.match.retention.Forgettable;
 import io.cutwatch.checker.match.retention.Pivots;
 import io.cutwatch.checker.match.retention.TrimBounds;
 import java.util.ArrayDeque;
@@ -46,6 +47,7 @@ public final class NeedsSurvey {
 
   private final List<Needs.Hold> holds = new ArrayList<>();
   private final Pivots pivots;
+  private final Forgettable forgettable;
   private final Set<Base> bases = new HashSet<>();
 
   /** Of the watch at the head of the queue, while its searches go on. */
@@ -63,7 +65,12 @@ public final class NeedsSurvey {
    *     back
    */
   public NeedsSurvey(
-      RunIndex run, Base newest, Collection<List<WatchChecker>> watches, long goneAfterMicros) {
+      RunIndex run,
+      Base newest,
+      Collection<List<WatchChecker>> watches,
+      long goneAfterMicros,
+      int leastForgettable) {
+    forgettable = new Forgettable(run, newest, goneAfterMicros, leastForgettable);
     this.newest = newest;
     pivots = new Pivots(run.frontier(), newest);
     this.run = run;
@@ -83,12 +90,15 @@ public final class NeedsSurvey {
   public @Nullable Needs step() {
     List<WatchChecker> parts = unasked.peek();
     if (parts == null) {
-      return new Needs(
-          through,
-          ended(),
-          timeCut(),
-          List.copyOf(coverages.values()),
-          holds.stream().distinct().toList());
+      return forgettable.advance()
+          ? null
+          : new Needs(
+              through,
+              ended(),
+              timeCut(),
+              List.copyOf(coverages.values()),
+              holds.stream().distinct().toList(),
+              forgettable.histories());
     }
     WatchChecker watch = parts.get(0);
     TrimBounds bounds = searching;
@@ -97,6 +107,7 @@ public final class NeedsSurvey {
     } else if (!watch.search(bounds, SLICE_EFFORT)) {
       if (!watch.isPool()) {
         conclude(watch, bounds);
+        forgettable.consult(watch.origin());
       }
       unasked.remove();
       searching = null;

@@ -46,7 +46,14 @@ final class TermCounts {
     tallies =
         IntStream.range(0, counted.size())
             .mapToObj(
-                i -> new Tally(context.run(), keyCounts, recorded, counted.get(i), uncounted[i]))
+                i ->
+                    new Tally(
+                        context.run(),
+                        keyCounts,
+                        recorded,
+                        counted.get(i),
+                        uncounted[i],
+                        context.run().base().forgotten().totalsOf(condition, i)))
             .toList();
   }
 

@@ -25,7 +25,15 @@ class ContentsTest {
         .usingRecursiveComparison()
         .isEqualTo(
             new Contents(
-                false, 7, true, Map.of(5L, 30L), false, Counts.NONE, Map.of(5L, entry), Map.of()));
+                false,
+                7,
+                true,
+                Map.of(5L, 30L),
+                false,
+                Counts.NONE,
+                Map.of(5L, entry),
+                Map.of(),
+                Forgotten.NOBODY));
     assertThat(read(migrated.encode(0)))
         .usingRecursiveComparison()
         .ignoringFields("wholeCounts")

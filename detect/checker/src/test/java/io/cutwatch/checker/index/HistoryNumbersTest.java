@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 class HistoryNumbersTest {
   @Test
   void oneHistoryTooManyDoesNotFailTheOthers() {
-    var numbers = new HistoryNumbers();
+    var numbers = new HistoryNumbers(forgotten -> false);
     for (long history = 1; history <= 131_073; history++) {
       numbers.of(history);
     }

@@ -5,6 +5,7 @@ import static io.cutwatch.history.HistoryFormat.OPEN;
 import static io.cutwatch.history.HistoryFormat.RESTART;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutwatch.checker.base.Base;
 import io.cutwatch.history.HistoryDecoder;
 import io.cutwatch.history.HistoryFormat;
 import io.cutwatch.probe.StampKind;
@@ -59,12 +60,15 @@ class PageEncoderTest {
 
   /** In ticks that end anywhere in a record. */
   private void encode(List<byte[]> histories, int mostBytes) {
-    var numbers = new HistoryNumbers();
+    var numbers = new HistoryNumbers(forgotten -> false);
     var tables = new RecordTables(null);
     for (int timeline = 0; timeline < PROCESSES; timeline++) {
       tables.add(numbers.of(timeline + 1));
     }
-    var encoder = new PageEncoder(new PageEncoder.Numbering(numbers, new FlagNames()));
+    var encoder =
+        new PageEncoder(
+            new PageEncoder.Numbering(numbers, new FlagNames()),
+            new ForgottenPeers(() -> Base.START));
     encoder.sink = this::take;
     var random = new Random(2);
     int[] read = new int[PROCESSES];

@@ -47,8 +47,9 @@ public final class Gaps {
     found.addOldKeys(run);
     List<String> roster = facts.roster();
     if (roster != null) {
-      roster.stream()
-          .filter(process -> !present.contains(process))
+      run.base()
+          .forgotten()
+          .lacking(roster.stream().filter(process -> !present.contains(process)).toList())
           .forEach(process -> found.gaps.add(Gap.late(process, "process has not appeared")));
     }
     return List.copyOf(found.gaps);

@@ -1,5 +1,6 @@
 package io.cutwatch.checker.match.results;
 
+import io.cutwatch.checker.base.Forgotten;
 import io.cutwatch.checker.base.PartsSeen;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
@@ -23,6 +24,7 @@ public final class Tally {
   private final KeyCounts keys;
   private final Condition condition;
   private final Term term;
+  private final Forgotten.Totals ofForgotten;
   private @Nullable String suggested;
   private long suggestedAmong = -1;
   private PartsSeen trimmed = PartsSeen.NO_KEY;
@@ -32,7 +34,14 @@ public final class Tally {
   /** The changes in trimmed history that the index cannot count. */
   private long uncounted;
 
-  public Tally(RunIndex run, KeyCounts keys, Condition condition, Term term, long uncounted) {
+  public Tally(
+      RunIndex run,
+      KeyCounts keys,
+      Condition condition,
+      Term term,
+      long uncounted,
+      Forgotten.Totals ofForgotten) {
+    this.ofForgotten = ofForgotten;
     this.uncounted = uncounted;
     this.condition = condition;
     this.run = run;
@@ -45,15 +54,16 @@ public final class Tally {
    * to.
    */
   public TermCount count(boolean blind, @Nullable String suggestion) {
-    long held = uncounted + keys.of(term);
-    long raisedTwice = 0;
+    long held = uncounted + ofForgotten.held() + keys.of(term);
+    long raisedTwice = ofForgotten.raisedTwice();
     int name = run.flagNames().find(term.flag(), false);
     for (Timeline process : processes()) {
       held += term.selectsKeys() ? 0 : process.totalChanges(flag(), !term.negated());
       held += term.negated() ? process.breaks().freshStarts() : 0;
       raisedTwice += process.raisedTwice(name);
     }
-    return new TermCount(spelled(), held, blind && term.selectsKeys(), suggestion, raisedTwice);
+    boolean isBound = blind && (term.selectsKeys() || run.base().generation() > 0);
+    return new TermCount(spelled(), held, isBound, suggestion, raisedTwice);
   }
 
   /** The index counts a gauge's changes, and not how they compared. */

@@ -101,7 +101,9 @@ public final class CommonPast {
                 p -> !participants.isSolo() && (!bounds.isGone(p) || seenOrNothing(p) < p.known()))
             .filter(this::mayStartInTime)
             .collect(Collectors.toCollection(LinkedHashSet::new));
-    if (!watch.limits().findsOutages() && parties.stream().anyMatch(bounds::isGone)) {
+    if (!watch.limits().findsOutages()
+        && (run.base().generation() > 0
+            || parties.stream().anyMatch(party -> bounds.isGone(party) && !isOnTheRoster(party)))) {
       sources.stream().filter(this::isNewborn).forEach(bounds::leaveOut);
       sources.removeIf(bounds::leavesOut);
     }
@@ -124,12 +126,17 @@ public final class CommonPast {
 
   /** Where processes come and go, there may always be one that has yet to hear anything. */
   private boolean isNewborn(Timeline party) {
-    return run.facts().roster() == null
+    return !isOnTheRoster(party)
         && !watch.origin().reckonsWith(party)
         && watch.origin().floor(party) == 0
         && pattern.atoms().stream().noneMatch(atom -> atom.process() == party)
         && party.lastReceive(0, seen(party)).isEmpty()
         && beforeNextChange(party, 0) >= seen(party);
+  }
+
+  private boolean isOnTheRoster(Timeline party) {
+    Set<String> roster = run.roster();
+    return roster != null && roster.contains(party.process());
   }
 
   private void askAllSources() {

@@ -68,6 +68,7 @@ public final class Latecomers {
     decidable =
         !base.isEmpty()
             && base.hiddenThrough() == 0
+            && base.generation() == 0
             && base.covers(arming)
             && arming.spec().sinceMicros() == null
             && isPlainPair(condition)

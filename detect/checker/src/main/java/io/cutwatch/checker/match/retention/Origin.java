@@ -138,6 +138,8 @@ public final class Origin {
             && (condition.hasGauges()
                 || condition.terms().stream()
                     .anyMatch(term -> term.negated() && term.key() != null));
+    // A forgotten namesake may have had the flag.
+    matters |= condition.findsOutages() && base.generation() > 0;
     return matters ? coverage.blindMicros() : null;
   }
 
@@ -182,7 +184,8 @@ public final class Origin {
 
   /** Whether the base kept nothing for the process, and it has not come back since. */
   boolean wasGone(Timeline process) {
-    return coverage.vouched().getOrDefault(process.history(), UNKNOWN) == process.known();
+    return base.recalls(process.history())
+        || coverage.vouched().getOrDefault(process.history(), UNKNOWN) == process.known();
   }
 
   /** For CYCLE: by history, what {@link TrimBounds#noteSwept} had been told for the base. */

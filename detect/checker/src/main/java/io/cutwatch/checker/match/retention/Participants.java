@@ -117,6 +117,11 @@ public final class Participants {
     return included.get(number);
   }
 
+  /** Whether a term is about it by its name or a glob, and leaves no choice. */
+  boolean names(Timeline process) {
+    return named.stream().anyMatch(term -> term.appliesTo(process.process()));
+  }
+
   /** Whether the process has a part that holds with no flag raised. */
   boolean holdsUnraised(Timeline process) {
     return of(process).stream().anyMatch(part -> part.stream().allMatch(Term::negated));

@@ -188,7 +188,9 @@ final class Strangers {
   }
 
   private long vouchedThrough(Timeline process) {
-    return coverage.vouched().getOrDefault(process.history(), NO_START);
+    return base.recalls(process.history())
+        ? WatchCoverage.FOR_GOOD
+        : coverage.vouched().getOrDefault(process.history(), NO_START);
   }
 
   private void examine(Suspect suspect) {

@@ -1,6 +1,5 @@
 package io.cutwatch.checker.match.retention;
 
-import io.cutwatch.checker.base.Cutoff;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.match.elimination.WallLimits;
@@ -25,8 +24,11 @@ public final class TrimmedBreaches {
       return List.of();
     }
     boolean armed = context.hasEnded() || context.assignment().spec().sinceMicros() != null;
-    boolean oneClock = !armed && run.opened().stream().map(Timeline::host).distinct().count() <= 1;
-    long cut = origin.base().cutoffs().stream().mapToLong(Cutoff::wall).max().orElseThrow();
+    boolean oneClock =
+        !armed
+            && origin.base().generation() == 0
+            && run.opened().stream().map(Timeline::host).distinct().count() <= 1;
+    long cut = origin.base().latestWall();
     long reach =
         clocks.toleranceMicros() + (limits.hasSlack() ? Math.max(0, limits.slackMicros()) : 0);
     long since =
