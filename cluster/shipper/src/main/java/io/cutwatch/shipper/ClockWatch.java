@@ -244,6 +244,17 @@ final class ClockWatch {
     }
   }
 
+  /** Whether no question is due before its usual second is up. */
+  boolean isSettled() {
+    List<TimekeeperLink> links = timekeepers.links();
+    for (int i = 0; i < links.size(); i++) {
+      if (!links.get(i).isSteady() || isAwaited(links.get(i))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   /** Whether they include those that every host asks while no node is down. */
   boolean areTheUsualTimekeepers(Set<TimekeeperLink> links) {
     return timekeepers.links().stream().limit(TIMEKEEPERS).allMatch(links::contains);

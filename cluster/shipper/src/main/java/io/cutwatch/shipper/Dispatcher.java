@@ -69,6 +69,7 @@ public final class Dispatcher {
   private boolean stopping;
   private boolean hasShipped;
   private boolean verdictWaits;
+  private boolean expectsSpools;
 
   /**
    * A majority has confirmed the view since the host registered. Any leave is then in that view, or
@@ -116,13 +117,29 @@ public final class Dispatcher {
 
   /**
    * Sends one frame, or more if it is behind or some store fails, and does whatever else is due. It
-   * runs with cold caches, so its usual path makes few calls and no lambda: see
-   * journal/bare-tick.md.
+   * runs with cold caches, and costs by the methods that it enters. So while all is calm, most
+   * calls do nothing but ship: see journal/bare-tick.md.
    *
    * @return the milliseconds until it should be called again
    */
   public long tick() {
     long now = clock.millis();
+    if (timetable.isRoundDue(now) || !requests.isEmpty() || stopping) {
+      return round(now);
+    }
+    if (expectsSpools) {
+      discover();
+    }
+    if (timetable.takeTick()) {
+      ship(false, now);
+    }
+    if (now + Timetable.EARLY_MILLIS >= processCheckAtMillis) {
+      tendRuns(now);
+    }
+    return isHurried() ? round(now) : timetable.millisUntilNextCall(false);
+  }
+
+  private long round(long now) {
     boolean upkeep = timetable.takeUpkeep(now);
     if (upkeep || !viewHandled || intake.hasNewDirectory()) {
       findRuns(!viewHandled ? Depth.FRESH : now >= reportAtMillis ? Depth.REVIEW : Depth.GLANCE);
@@ -143,19 +160,24 @@ public final class Dispatcher {
       views.confirm();
     }
     views.sendRequests(router.links());
-    boolean hurried = ending || awaitsAnswer() || streams.haveBacklog();
+    boolean hurried = ending || isHurried();
     if (hurried) {
       stir();
     }
     router.listen(hurried, now);
+    expectsSpools = intake.expectsSpools(now);
+    timetable.roundEnded(now, hasShipped && clockWatch.isSettled());
     return timetable.millisUntilNextCall(hurried);
   }
 
-  private boolean awaitsAnswer() {
-    return views.current() == null || !requests.isEmpty() || views.isConfirming();
+  private boolean isHurried() {
+    return views.current() == null
+        || !requests.isEmpty()
+        || views.isConfirming()
+        || streams.haveBacklog();
   }
 
-  /** Has upkeep come often for a while. */
+  /** Has rounds and upkeep come often for a while. */
   void stir() {
     timetable.stir(clock.millis());
   }
@@ -361,6 +383,7 @@ public final class Dispatcher {
 
   void routeSoon() {
     routed = false;
+    timetable.roundSoon();
   }
 
   /** Whether a majority has answered and, unless it ships only one run, knows this host. */

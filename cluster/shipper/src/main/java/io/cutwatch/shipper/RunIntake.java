@@ -83,6 +83,15 @@ final class RunIntake {
         .orElse(DelayBudget.DEFAULT_MILLIS);
   }
 
+  boolean expectsSpools(long nowMillis) {
+    for (RunShipping run : runs.values()) {
+      if (run.expectsSpools(nowMillis)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Why some spools are not shipped, or nothing. */
   String problem() {
     return heldBack.values().stream().findFirst().orElse("");

@@ -30,6 +30,8 @@ final class RunShipping {
   /** A backlog of ended processes is opened so many at a time, since each takes a file handle. */
   private static final int MAX_ENDED_OPEN = 2_000;
 
+  private static final long LEAST_EXPECTING_MILLIS = 10_000;
+
   final String name;
   final RunDirectory directory;
 
@@ -46,6 +48,8 @@ final class RunShipping {
   /** It stays due once the spools are deleted, since writing it makes their deletion last. */
   private boolean noteIsDue;
 
+  private final long takenUpAtMillis;
+  private long openedAtMillis;
   private long listByMillis;
   private boolean behind;
   private boolean marked;
@@ -66,6 +70,8 @@ final class RunShipping {
     this.dispatcher = dispatcher;
     this.archiver = new Archiver(this, endedKept);
     this.clocks = new SpoolClocks(name, dispatcher.clockWatch);
+    takenUpAtMillis = dispatcher.clock.millis();
+    openedAtMillis = takenUpAtMillis;
   }
 
   Collection<Shipment> shipments() {
@@ -104,6 +110,16 @@ final class RunShipping {
   /** Whether it has opened all the spools that it found at its last look. */
   boolean knowsEverySpool() {
     return listed || opened != null;
+  }
+
+  /**
+   * Whether to look for new spools at each tick. Processes that have kept coming for some time are
+   * expected to go on for twice as long, and those that all started together are not.
+   */
+  boolean expectsSpools(long nowMillis) {
+    return behind
+        || nowMillis - openedAtMillis
+            < Math.max(LEAST_EXPECTING_MILLIS, 2 * (openedAtMillis - takenUpAtMillis));
   }
 
   /** Opens the spools that are new. If one cannot be opened, it throws after trying the rest. */
@@ -154,6 +170,7 @@ final class RunShipping {
       shipment.wasDeliveredAt(end);
     }
     shipments.put(id, shipment);
+    openedAtMillis = dispatcher.clock.millis();
     if (!shipment.isOfEarlierBoot()) {
       dispatcher.clockWatch.spoolOpened(dispatcher.views.run(name), spool.creation());
       clocks.opened(shipment);

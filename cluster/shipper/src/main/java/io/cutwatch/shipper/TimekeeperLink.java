@@ -64,7 +64,9 @@ final class TimekeeperLink extends DialledLink {
 
   /** {@code urgently}: some run waits for an answer. */
   void askIfDue(boolean urgently) {
-    if (isUp() && !asking && (urgently || clock.millis() - askedAtMillis >= periodMillis)) {
+    if (isUp()
+        && !asking
+        && (urgently || clock.millis() + Timetable.EARLY_MILLIS >= askedAtMillis + periodMillis)) {
       ask();
     }
   }
@@ -88,6 +90,10 @@ final class TimekeeperLink extends DialledLink {
 
   private long coversUntilMillis() {
     return readAtMillis + COVER_MILLIS + 2 * usualTripMillis;
+  }
+
+  boolean isSteady() {
+    return isUp() && tripsToWarmUp == 0 && periodMillis == PERIOD_MILLIS;
   }
 
   /** It has not answered for a while, though its link is up. */

@@ -7,8 +7,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * When a shipper does what. Ticks fall on round times of a store's clock, so that stores and
- * checkers get those of all hosts together. Upkeep costs many ticks' worth, so it grows rare while
- * nothing happens.
+ * checkers get those of all hosts together. All but shipping waits for a <em>round</em>, which is
+ * every call only while something happens. Upkeep costs many rounds' worth, and grows rarer still.
  */
 final class Timetable {
   /** The time between calls while somebody waits for more than the next page. */
@@ -16,6 +16,11 @@ final class Timetable {
 
   /** A call may come so much before its time. */
   static final long EARLY_MILLIS = HURRIED_MILLIS / 2;
+
+  private static final long CALM_ROUND_MILLIS = 250;
+
+  /** Every call is a round for so long after a stir. */
+  private static final long ALERT_MILLIS = 1_000;
 
   private static final long LEAST_UPKEEP_MILLIS = 100;
   private static final long MOST_UPKEEP_MILLIS = 5_000;
@@ -25,6 +30,7 @@ final class Timetable {
   private long lagMicros;
   private long tickAtMillis;
   private long stirredAtMillis;
+  private long roundAtMillis;
   private long upkeptAtMillis = -MOST_UPKEEP_MILLIS;
 
   Timetable(Clock clock) {
@@ -61,6 +67,20 @@ final class Timetable {
   /** Something has happened, or is unfinished. */
   void stir(long nowMillis) {
     stirredAtMillis = nowMillis;
+    roundSoon();
+  }
+
+  void roundSoon() {
+    roundAtMillis = 0;
+  }
+
+  boolean isRoundDue(long nowMillis) {
+    return nowMillis + EARLY_MILLIS >= roundAtMillis;
+  }
+
+  void roundEnded(long nowMillis, boolean settled) {
+    boolean calm = settled && nowMillis >= stirredAtMillis + ALERT_MILLIS;
+    roundAtMillis = calm ? nowMillis + CALM_ROUND_MILLIS / tickMillis * tickMillis : nowMillis;
   }
 
   /** Whether upkeep has become due. It waits half as long as all had been calm at the last. */

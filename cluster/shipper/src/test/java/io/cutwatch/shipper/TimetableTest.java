@@ -35,6 +35,29 @@ class TimetableTest implements Clock {
     assertThat(upkeepsWithin(400)).hasSizeGreaterThanOrEqualTo(3);
   }
 
+  @Test
+  void everyCallIsARoundForASecondAfterAStirOrWhileUnsettledAndThenEveryFifth() {
+    assertThat(roundsWithin(1_000, true)).isEqualTo(20);
+    assertThat(roundsWithin(2_000, true)).isEqualTo(8);
+    assertThat(roundsWithin(1_000, false)).isEqualTo(20);
+    roundsWithin(100, true);
+
+    timetable.stir(nowMillis);
+
+    assertThat(roundsWithin(1_000, true)).isEqualTo(20);
+  }
+
+  private int roundsWithin(long millis, boolean settled) {
+    int rounds = 0;
+    for (long end = nowMillis + millis; nowMillis < end; nowMillis += 50) {
+      if (timetable.isRoundDue(nowMillis)) {
+        timetable.roundEnded(nowMillis, settled);
+        rounds++;
+      }
+    }
+    return rounds;
+  }
+
   private List<Long> upkeepsWithin(long millis) {
     List<Long> times = new ArrayList<>();
     for (long end = nowMillis + millis; nowMillis < end; nowMillis += 50) {
