@@ -19,7 +19,8 @@ final class Lifetime {
   /** Tells the script that the status is the program's, and not that of a failing JVM. */
   private static final int STATUS_OFFSET = LAUNCHER_PID == null ? 0 : 100;
 
-  private static final long PARENT_POLL_NANOS = 500_000_000;
+  /** Nobody waits for a server that another command has started, and there may be hundreds. */
+  private static final long PARENT_POLL_NANOS = LAUNCHER_PID == null ? 2_000_000_000 : 500_000_000;
 
   /** Ready beforehand, since a full heap has no room to put a message together. */
   private static final byte[] OUT_OF_MEMORY =
