@@ -3,6 +3,7 @@ package io.cutwatch.node;
 import io.cutwatch.api.DebuggerException;
 import io.cutwatch.api.RunFinish;
 import io.cutwatch.api.RunStart;
+import io.cutwatch.checker.Lead;
 import io.cutwatch.ledger.Command;
 import io.cutwatch.ledger.Ledger;
 import io.cutwatch.ledger.LocalLedger;
@@ -172,7 +173,7 @@ public final class EmbeddedNode extends LocalDebugger {
                 .filter(any -> ready.test(run))
                 .map(entry -> Job.of(run.name(), entry))
                 .collect(Collectors.toSet());
-    resources.add(new CheckerHost(checkers, context, jobs, job -> true)).start();
+    resources.add(new CheckerHost(checkers, context, jobs, job -> Lead.ALL)).start();
     var changes = new LedgerChanges();
     ledger.addListener(changes);
     var local =

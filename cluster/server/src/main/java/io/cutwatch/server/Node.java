@@ -140,7 +140,7 @@ public final class Node implements AutoCloseable {
             store,
             saved,
             MemoryAccount.ofNode());
-    host = resources.add(new CheckerHost(checkers, context, standby::jobs, standby::isFirst));
+    host = resources.add(new CheckerHost(checkers, context, standby::jobs, standby::leadOf));
     host.alsoMirror(plans::readsForUpkeep);
     var changes = new LedgerChanges();
     ledger.addListener(changes);

@@ -44,6 +44,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -63,6 +64,7 @@ public final class Checker {
   private final RunIndex run;
   private final List<ShardTask> shards = new ArrayList<>();
   private final Recall recall = new Recall();
+  private final Trail trail;
   private final Findings findings;
   private final Watches watches;
   private long memoryBytes;
@@ -117,6 +119,7 @@ public final class Checker {
             bases.oldest(), resources.source(), scratch, 8 * sixteenth, resources.thresholds());
     var pasts = new ScannedPasts();
     ofShards.forEach(pager -> shards.add(new ShardTask(run, pager, pasts, recall)));
+    trail = new Trail(run, shards);
     watches = new Watches(run, shards, bases.recalling(bases.oldest()), this.findings);
     watches.resize(4 * sixteenth);
   }
@@ -341,6 +344,20 @@ public final class Checker {
   }
 
   /**
+   * At first it leads all shards, and so it does in a finished run.
+   *
+   * @param inputIsDue says, on any thread, that the other shards are to give way
+   */
+  public void lead(Lead lead, BooleanSupplier inputIsDue) {
+    trail.lead(lead, inputIsDue);
+  }
+
+  /** Whether nobody waits for the work of the present step. */
+  public boolean isTrailing() {
+    return trail.hasTime();
+  }
+
+  /**
    * Does a few milliseconds of work for each watch, and returns whether there is more to do at
    * once. While the run is live, call it every few milliseconds even so: some work is put off.
    */
@@ -357,7 +374,7 @@ public final class Checker {
       watches.restartThose(WatchChecker::findsOutages);
     }
     watches.beforeTurns(nowNanos);
-    shards.forEach(shard -> shard.setTime(nowNanos));
+    trail.beforeTurns(nowNanos);
     if (reads) {
       run.passes().encodeAhead(runner, this::runShards);
     } else {
@@ -368,11 +385,12 @@ public final class Checker {
     if (run.facts().finished() && !run.hasBacklog()) {
       concludeWhatIsSettled();
     }
-    return busy || run.hasBacklog();
+    return trail.afterTurns(nowNanos);
   }
 
   private void runShards(List<Runnable> encoding) {
     recall.reset(!encoding.isEmpty());
+    trail.interruptBy(recall);
     List<Runnable> beside = new ArrayList<>(encoding);
     if (!encoding.isEmpty()) {
       beside.add(recall);
@@ -394,6 +412,11 @@ public final class Checker {
   /** Whether it has been told of more history than it has read, or is reading in this step. */
   public boolean hasUnreadHistory() {
     return run.hasBacklog();
+  }
+
+  /** As {@link #isLevel}, but for shards that trail on purpose. */
+  public boolean keepsUp() {
+    return !trail.hasLeadingWork();
   }
 
   /** The history that it has been told of, and that its slowest watch has yet to go through. */

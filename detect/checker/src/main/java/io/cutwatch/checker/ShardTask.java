@@ -121,6 +121,8 @@ final class ShardTask implements Runnable {
   private long turnsTaken;
   private long recordsAtLastStep;
   private long turnEffort;
+  private boolean trails;
+  private boolean sitsOut;
   private boolean busy;
   private boolean holdsReading;
   private boolean holdsReadingAlone;
@@ -153,12 +155,25 @@ final class ShardTask implements Runnable {
     return turns.size();
   }
 
-  void setTime(long nanos) {
+  /** Call before each step. One that does not lead has turns only in a {@link Trail}'s round. */
+  void prepare(long nanos, boolean leads, boolean inRound) {
     nowNanos = nanos;
+    trails = !leads;
+    sitsOut = trails && !inRound;
+  }
+
+  boolean trails() {
+    return trails;
   }
 
   @Override
   public void run() {
+    if (sitsOut || givesWay()) {
+      busy = true;
+      holdsReading = false;
+      holdsReadingAlone = false;
+      return;
+    }
     int stride = run.stride();
     long newRecords = run.recordsRead() - recordsAtLastStep;
     recordsAtLastStep = run.recordsRead();
@@ -176,12 +191,14 @@ final class ShardTask implements Runnable {
     int left = level.size();
     int leftBehind = behind.size();
     effort.heedRecall(true);
-    for (; left > 0 && effort.total() < stop; left--) {
+    for (; left > 0 && effort.total() < stop && !givesWay(); left--) {
       take(level.remove());
     }
     // One that was cut short again and again would lose its place in the pages.
-    effort.heedRecall(false);
-    for (boolean room = true; leftBehind-- > 0 && room; room = effort.total() < stop) {
+    effort.heedRecall(trails);
+    for (boolean room = true;
+        leftBehind-- > 0 && room && !givesWay();
+        room = effort.total() < stop) {
       take(behind.remove());
     }
     effort.heedRecall(true);
@@ -196,7 +213,7 @@ final class ShardTask implements Runnable {
       handoffs.patience().rest();
     }
     List<Turn> awaited =
-        busy && !run.watermark().hasLate()
+        busy && !trails && !run.watermark().hasLate()
             ? Stream.concat(level.stream().limit(left), behind.stream())
                 .filter(turn -> isWorthWaitingFor(turn, stride))
                 .toList()
@@ -204,6 +221,10 @@ final class ShardTask implements Runnable {
     holdsReading = !awaited.isEmpty();
     holdsReadingAlone =
         awaited.stream().anyMatch(turn -> spendsUnder(MAX_LONE_EFFORT_PER_RECORD, turn));
+  }
+
+  private boolean givesWay() {
+    return trails && recall.hasSounded();
   }
 
   /** Otherwise such a share would fall behind, and then keep all threads waiting. */

@@ -4,6 +4,7 @@ import io.cutwatch.checker.base.Base;
 import io.cutwatch.checker.base.KeptBases;
 import io.cutwatch.checker.derived.FlagsOnly;
 import io.cutwatch.checker.index.ChangeLogs;
+import io.cutwatch.checker.index.Hashes;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.match.WatchChecker;
@@ -19,7 +20,6 @@ import io.cutwatch.watch.Term;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -107,8 +107,16 @@ final class Watches {
             && assignment.dividesByKey()
             && !isNarrow(assignment)
         ? shards.subList(divided, divided + parts())
-        : List.of(
-            Collections.min(shards.subList(0, parts()), Comparator.comparingInt(ShardTask::size)));
+        : List.of(emptiestWithParityOf(assignment.spec().name()));
+  }
+
+  /** Checkers then agree on who {@link Lead leads} a watch, whatever else each has. */
+  private ShardTask emptiestWithParityOf(String watch) {
+    int parity = (int) (Hashes.mix(watch.hashCode()) >>> 63) % parts();
+    return IntStream.iterate(parity, i -> i < parts(), i -> i + 2)
+        .mapToObj(shards::get)
+        .min(Comparator.comparingInt(ShardTask::size))
+        .orElseThrow();
   }
 
   /** A watch on a small part of a large roster has too few changes to be worth dividing. */

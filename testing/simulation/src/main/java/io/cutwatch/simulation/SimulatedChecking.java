@@ -1,5 +1,6 @@
 package io.cutwatch.simulation;
 
+import io.cutwatch.checker.Lead;
 import io.cutwatch.node.DiskUse;
 import io.cutwatch.node.LocalPeer;
 import io.cutwatch.node.checking.CheckerHost;
@@ -79,7 +80,7 @@ final class SimulatedChecking {
             checkers,
             context,
             run -> run.name().equals(World.RUN) ? world.spreading.jobsOf(node, run) : Set.of(),
-            job -> world.random.nextBoolean())
+            job -> List.of(Lead.values()).get(world.random.nextInt(Lead.values().length)))
         .start();
   }
 

@@ -59,6 +59,7 @@ final class Host implements Findings {
   private Consumer<Conclusion> onConclusion = conclusion -> {};
   private CrashingPageFile scratch = new CrashingPageFile();
   private Checker checker;
+  private ShiftingLead lead;
   private RunFacts facts = RunFacts.NONE;
   private Map<Long, Long> stored = Map.of();
   private RollCall roll = RollCall.NEEDLESS;
@@ -92,6 +93,7 @@ final class Host implements Findings {
   private Checker start(byte[] checkpoint) {
     long memoryBytes = memoryBytes();
     long seed = random.nextLong();
+    lead = new ShiftingLead(seed);
     Thresholds varied = thresholds.with(Staging.shortcuts(seed));
     var resources =
         new Checker.Resources(this::read, scratch, memoryBytes, runners.apply(seed), varied);
@@ -315,7 +317,7 @@ final class Host implements Findings {
     if (!watches.isEmpty() && random.nextInt(20) == 0) {
       assertThat(checker.progress(watches.get(0).name()).lagBytes()).isNotNegative();
     }
-    return checker.step(nowNanos);
+    return lead.step(checker, nowNanos);
   }
 
   private void upset() {

@@ -99,6 +99,7 @@ final class TrimmingHost implements Findings {
   private RunFacts facts = RunFacts.NONE;
   private long goneAfterMicros = Long.MAX_VALUE;
   private long lastWatchId;
+  private final ShiftingLead lead;
   private long nowNanos;
   private boolean room = true;
 
@@ -114,6 +115,7 @@ final class TrimmingHost implements Findings {
       Consumer<Detection> detections,
       Thresholds thresholds) {
     this.thresholds = thresholds.with(Staging.shortcuts(scenario.toString().hashCode()));
+    lead = new ShiftingLead(scenario.toString().hashCode());
     this.random = random;
     this.scenario = scenario;
     this.recording = recording;
@@ -388,7 +390,7 @@ final class TrimmingHost implements Findings {
       nowNanos += 10_000_000;
       boolean more = false;
       for (Checker checker : checkers) {
-        more |= checker.step(nowNanos);
+        more |= lead.step(checker, nowNanos);
       }
       idle = more && idleSteps > 1 ? 0 : idle + 1;
     }

@@ -230,7 +230,7 @@ final class CheckSession {
 
   /** After a step that left nothing to do: it has no backlog. */
   boolean isLevel() {
-    return run != null && !outbox.isFlooded() && checker.isLevel();
+    return run != null && !outbox.isFlooded() && checker.keepsUp();
   }
 
   /** Whether the session would do nothing more unless input or memory came. */
@@ -238,7 +238,7 @@ final class CheckSession {
     return turns.isIdle() && outbox.isEmpty() && resumption.isIdle();
   }
 
-  boolean isFinished() {
+  private boolean isFinished() {
     return run != null && run.facts().finished();
   }
 }

@@ -1,5 +1,6 @@
 package io.cutwatch.node.checking;
 
+import io.cutwatch.checker.Lead;
 import io.cutwatch.ledger.LedgerListener;
 import io.cutwatch.ledger.LedgerView;
 import io.cutwatch.ledger.Run;
@@ -29,7 +30,7 @@ public final class CheckerHost implements Agent, LedgerListener, AutoCloseable {
   private final Checkers checkers;
   private final NodeContext context;
   private final Function<Run, Set<Job>> placedHere;
-  private final Predicate<Job> isFirst;
+  private final Function<Job, Lead> leads;
   private final Runnable wake;
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
 
@@ -43,16 +44,15 @@ public final class CheckerHost implements Agent, LedgerListener, AutoCloseable {
   private long newestVersion;
   private volatile boolean closing;
 
-  /** {@code isFirst} says whether this node is the first of those that do a job. */
   public CheckerHost(
       Checkers checkers,
       NodeContext context,
       Function<Run, Set<Job>> placedHere,
-      Predicate<Job> isFirst) {
+      Function<Job, Lead> leads) {
     this.checkers = checkers;
     this.context = context;
     this.placedHere = placedHere;
-    this.isFirst = isFirst;
+    this.leads = leads;
     wake = context.scheduler().wakerOf("checker-host", this);
   }
 
@@ -126,7 +126,7 @@ public final class CheckerHost implements Agent, LedgerListener, AutoCloseable {
             .collect(Collectors.toSet()));
     for (Run run : runs) {
       wanted.stream().filter(job -> job.run().equals(run.name())).forEach(this::begin);
-      checkers.of(run.name()).forEach(each -> each.runIsNow(run, isFirst.test(each.job)));
+      checkers.of(run.name()).forEach(each -> each.runIsNow(run, leads.apply(each.job)));
     }
     Set<String> inUse =
         Stream.concat(ending.keySet().stream().map(each -> each.job), checkers.jobs().stream())

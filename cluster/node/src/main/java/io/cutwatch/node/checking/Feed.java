@@ -1,18 +1,9 @@
 package io.cutwatch.node.checking;
 
 import java.time.Duration;
-import org.jspecify.annotations.Nullable;
 
-/**
- * Decides when a checker is given what its inbox holds. The first racer gets it at once, or after a
- * {@link Gathering}. Any other gets it in long rounds, which cost a third less, and only after a
- * lag. By then it finds the first's detections committed, so it neither proves nor sends them. A
- * failure of the first adds at most a round and a lag to the delay.
- */
+/** Gives a checker what its inbox holds: at once, or after a {@link Gathering}. */
 final class Feed {
-  private static final long ROUND_NANOS = Duration.ofMillis(60).toNanos();
-  private static final long LAG_NANOS = Duration.ofMillis(15).toNanos();
-
   /** A checker puts some work off, so it needs steps with no input: fewer, the longer none came. */
   private static final long MIN_IDLE_NANOS = Duration.ofMillis(10).toNanos();
 
@@ -22,11 +13,10 @@ final class Feed {
   private final Runnable wake;
   private final Gathering gathering;
 
-  /** While true, the next round will take the inbox, so history need wake nobody. */
-  private volatile boolean roundIsDue;
+  /** While true, the inbox will be taken soon, so history need wake nobody. */
+  private volatile boolean isGathering;
 
-  private boolean isGathering;
-  private Inbox.@Nullable Batch held;
+  private volatile boolean hasHistory;
   private long inputNanos;
   private long newsNanos;
   private long openedNanos;
@@ -46,47 +36,40 @@ final class Feed {
 
   /** Any thread calls this, after it has put history into the inbox. */
   void historyCame() {
-    if (!roundIsDue) {
+    hasHistory = true;
+    if (!isGathering) {
       wake.run();
     }
   }
 
-  void deliver(CheckSession session, boolean trail, long nowNanos) {
-    if (held != null && (!trail || quietNanos(nowNanos) >= LAG_NANOS)) {
-      session.take(held);
-      held = null;
-    }
-    isGathering = !trail && gathering.leftNanos(nowNanos) > 0;
-    if (isGathering || (trail && roundIsDue && quietNanos(nowNanos) < ROUND_NANOS)) {
-      roundIsDue = true;
+  /** Whether {@link #deliver} has history to give. Any thread may ask. */
+  boolean isDue(long nowNanos) {
+    return hasHistory && gathering.leftNanos(nowNanos) == 0;
+  }
+
+  void deliver(CheckSession session, long nowNanos) {
+    isGathering = gathering.leftNanos(nowNanos) > 0;
+    if (isGathering) {
       return;
     }
-    roundIsDue = false;
+    hasHistory = false;
     gathering.taken();
     Inbox.Batch batch = inbox.take();
-    held = trail ? batch : null;
-    roundIsDue = held != null;
     if (batch != null) {
       inputNanos = nowNanos;
       if (batch.hasNews) {
         newsNanos = nowNanos;
         newsCount++;
       }
-      if (!trail) {
-        session.take(batch);
-      }
+      session.take(batch);
     }
   }
 
   /** How long a checker with nothing to do may wait, unless it is woken. */
   long waitNanos(long nowNanos) {
-    if (isGathering) {
-      return gathering.leftNanos(nowNanos);
-    }
-    long quietNanos = quietNanos(nowNanos);
-    return roundIsDue
-        ? Math.max(0, (held != null ? LAG_NANOS : ROUND_NANOS) - quietNanos)
-        : Math.max(MIN_IDLE_NANOS, Math.min(MAX_IDLE_NANOS, quietNanos / 4));
+    return isGathering
+        ? gathering.leftNanos(nowNanos)
+        : Math.max(MIN_IDLE_NANOS, Math.min(MAX_IDLE_NANOS, quietNanos(nowNanos) / 4));
   }
 
   long quietNanos(long nowNanos) {
@@ -111,13 +94,8 @@ final class Feed {
     return newsCount;
   }
 
-  boolean holdsInput() {
-    return held != null;
-  }
-
   /** For a checker that has been closed. */
   void reset() {
-    held = null;
-    roundIsDue = false;
+    isGathering = false;
   }
 }

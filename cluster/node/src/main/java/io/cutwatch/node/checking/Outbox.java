@@ -53,13 +53,6 @@ public final class Outbox implements Findings, AutoCloseable {
 
   private static final long FLOOD_PATIENCE_NANOS = Duration.ofMillis(200).toNanos();
 
-  /**
-   * In a busy watch the first racer's commits are paced, so another often reaches a detection that
-   * is still on its way. It gives that so long to arrive, if the first has committed others since
-   * it last did so.
-   */
-  static final long RIVAL_PATIENCE_NANOS = Duration.ofMillis(20).toNanos();
-
   private static final long RETRY_NANOS = Duration.ofMillis(200).toNanos();
 
   private final Ledger ledger;
@@ -287,11 +280,6 @@ public final class Outbox implements Findings, AutoCloseable {
     private volatile long done;
     private volatile long bytes;
     private long marked;
-    private volatile boolean rivalSeen;
-
-    /** The findings up to this number are the ones that the present hold is for. */
-    private long heldUpTo;
-
     private boolean leftToFirst;
     private @Nullable Long heldUntilNanos;
 
@@ -322,13 +310,8 @@ public final class Outbox implements Findings, AutoCloseable {
       }
       boolean dropped = sent == 0 && dropWhatOthersCommitted();
       boolean leave = bytes > FLOOD_BYTES && !isFirst.getAsBoolean();
-      boolean contested = rivalSeen && done >= heldUpTo && !queue.isEmpty();
       if (leave && (dropped || !leftToFirst)) {
         heldUntilNanos = nowNanos + FLOOD_PATIENCE_NANOS;
-      } else if (!leave && contested && !isFirst.getAsBoolean()) {
-        rivalSeen = false;
-        heldUpTo = done + queue.size();
-        heldUntilNanos = nowNanos + RIVAL_PATIENCE_NANOS;
       } else if (heldUntilNanos != null && nowNanos - heldUntilNanos >= 0) {
         heldUntilNanos = null;
       }
@@ -348,11 +331,7 @@ public final class Outbox implements Findings, AutoCloseable {
 
     /** The call needs no lock. */
     boolean isSettled(String instance) {
-      boolean settled = ledger.view().isSettled(run, watchId, instance);
-      if (settled) {
-        rivalSeen = true;
-      }
-      return settled;
+      return ledger.view().isSettled(run, watchId, instance);
     }
 
     void send() {

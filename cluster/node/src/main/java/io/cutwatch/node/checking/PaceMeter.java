@@ -107,8 +107,8 @@ final class PaceMeter {
     steps++;
     steppingNanos += stepNanos;
     longestStepNanos = Math.max(longestStepNanos, stepNanos);
-    wasLevel |= checker.isLevel();
-    upToDateNanos = checker.isLevel() && !checker.hasLateHistory() ? nowNanos : upToDateNanos;
+    wasLevel |= checker.keepsUp();
+    upToDateNanos = checker.keepsUp() && !checker.hasLateHistory() ? nowNanos : upToDateNanos;
     long elapsedNanos = nowNanos - periodStartNanos;
     if (elapsedNanos >= PERIOD_NANOS) {
       int percent = (int) Math.min(100, 100 * matchingNanos / elapsedNanos);

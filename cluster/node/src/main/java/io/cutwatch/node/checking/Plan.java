@@ -1,5 +1,6 @@
 package io.cutwatch.node.checking;
 
+import io.cutwatch.checker.Lead;
 import io.cutwatch.ledger.Run;
 import io.cutwatch.model.Spread;
 import io.cutwatch.node.peers.Job;
@@ -109,6 +110,15 @@ public final class Plan {
 
   public List<Address> racers(Job job) {
     return ranking(job).subList(0, seats());
+  }
+
+  /** While both racers keep up, each leads half, unless one is slow. */
+  Lead leadOf(Job job, Address node) {
+    int rank = rank(job, node);
+    if (racers(job).stream().filter(racer -> !nodes.slow().contains(racer)).count() < 2) {
+      return rank == 0 ? Lead.ALL : Lead.NONE;
+    }
+    return rank == 0 ? Lead.EVEN : rank == 1 ? Lead.ODD : Lead.NONE;
   }
 
   /** For work between a checker's steps: the racers first, but the second before the first. */

@@ -70,11 +70,6 @@ public final class Plans {
         && rankForUpkeep(run, Split.leadOf(run)) == 0;
   }
 
-  /** Whether this node is the first racer of the job. */
-  public boolean isFirst(Job job) {
-    return ledger.findRun(job.run()).filter(run -> of(run).rank(job, self) == 0).isPresent();
-  }
-
   /**
    * The few other nodes that may have a snapshot of the job. Asking all would not scale. The racers
    * come first, since others may soon end the job, and not in the same order on every node.

@@ -49,7 +49,7 @@ final class Rest {
 
   void checkerIsLevel(boolean watchesWait) {
     othersAreInTheWay = watchesWait && memory.couldHaveMoreAlone();
-    if (!othersAreInTheWay && !feed.holdsInput()) {
+    if (!othersAreInTheWay) {
       newsChecked = feed.newsCount();
     }
   }

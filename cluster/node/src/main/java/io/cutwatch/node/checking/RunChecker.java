@@ -2,6 +2,7 @@ package io.cutwatch.node.checking;
 
 import io.cutwatch.api.Timing;
 import io.cutwatch.checker.Checker;
+import io.cutwatch.checker.Lead;
 import io.cutwatch.checker.base.TrimmedUnreadException;
 import io.cutwatch.checker.base.UnknownBaseException;
 import io.cutwatch.checker.explain.Inquiry;
@@ -24,6 +25,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -68,6 +70,7 @@ final class RunChecker implements Agent {
   private final WatchAdmission admission;
   private final Inbox inbox = new Inbox();
   private final Feed feed;
+  private final BooleanSupplier inputIsDue;
   private final Rest rest;
   private final Stopwatch stopwatch;
   private final PaceMeter pace;
@@ -86,7 +89,7 @@ final class RunChecker implements Agent {
 
   private volatile State state = State.OPENING;
   private volatile boolean stopping;
-  private volatile boolean first = true;
+  private volatile Lead lead = Lead.ALL;
   private volatile boolean barred;
   private volatile int rosterSize;
   private volatile long levelNanos;
@@ -124,6 +127,7 @@ final class RunChecker implements Agent {
     pace = new PaceMeter(job, context.scheduler()::nanoTime);
     progress = new ProgressRequests(context.scheduler()::nanoTime);
     feed = new Feed(inbox, wake, context.scheduler().nanoTime());
+    inputIsDue = () -> feed.isDue(context.scheduler().nanoTime());
     resumption = context.saved().of(job, wake);
     memory = context.memory().newGrant(wake);
     turns = new MemoryTurns(memory);
@@ -148,9 +152,8 @@ final class RunChecker implements Agent {
     feed.historyCame();
   }
 
-  /** {@code isFirst} says whether this node is the first of those that do the job. */
-  void runIsNow(Run latest, boolean isFirst) {
-    first = isFirst;
+  void runIsNow(Run latest, Lead ownLead) {
+    lead = ownLead;
     List<String> roster = latest.facts().roster();
     rosterSize = roster == null ? 0 : roster.size();
     readBasesAhead();
@@ -287,7 +290,7 @@ final class RunChecker implements Agent {
       return turns.waits(() -> !rested || rest.isPressing() || questions.hasAny(), nowNanos);
     }
     turns.admitted(nowNanos);
-    var outbox = new Outbox(context.ledger(), job.run(), () -> first, stopwatch::found, wake);
+    var outbox = new Outbox(context.ledger(), job.run(), this::isFirst, stopwatch::found, wake);
     outbox.fitInto(memoryBytes);
     var source = pace.countReads(HistoryUnreadable.thrownBy(context.histories(), job.run()));
     var supplies =
@@ -326,7 +329,8 @@ final class RunChecker implements Agent {
     if (stopping) {
       return beginToLeave(open, nowNanos);
     }
-    feed.deliver(open, !first && !open.isFinished(), nowNanos);
+    open.checker().lead(lead, inputIsDue);
+    feed.deliver(open, nowNanos);
     fitMemory(open);
     displaced |=
         turns.isOver(open.isLevel(), nowNanos)
@@ -358,7 +362,7 @@ final class RunChecker implements Agent {
       failures.checkerIsLevel(nowNanos);
       unchecked.jobGoesOn();
       rest.checkerIsLevel(admission.hasWaitingWatch());
-      if (mayRest(open, nowNanos)) {
+      if (open.checker().isLevel() && mayRest(open, nowNanos)) {
         rest.begin(admission.hasWaitingWatch(), nowNanos);
         return beginToLeave(open, nowNanos);
       }
@@ -428,12 +432,19 @@ final class RunChecker implements Agent {
     }
   }
 
+  /** Of two that both have a flood to commit, one must give way. */
+  private boolean isFirst() {
+    return lead == Lead.ALL || lead == Lead.EVEN;
+  }
+
   private Urgency urgency() {
-    boolean inBurst = first && session != null && session.checker().hasUnreadHistory();
-    if (inBurst || context.scheduler().nanoTime() - levelNanos >= HURRY_NANOS) {
+    Checker checker = session == null ? null : session.checker();
+    if (checker == null
+        || checker.hasUnreadHistory()
+        || context.scheduler().nanoTime() - levelNanos >= HURRY_NANOS) {
       return Urgency.BEHIND;
     }
-    return first ? Urgency.FIRST : Urgency.TRAILING;
+    return checker.isTrailing() ? Urgency.TRAILING : Urgency.LEADING;
   }
 
   private boolean mayRest(CheckSession open, long nowNanos) {
@@ -459,8 +470,7 @@ final class RunChecker implements Agent {
   private long leave(CheckSession open, long nowNanos) throws IOException {
     open.outbox().pump(nowNanos);
     if (resumption.leave(nowNanos) || (nowNanos - dueNanos >= 0 && !open.outbox().isEmpty())) {
-      boolean unread = feed.holdsInput();
-      close(unread || displaced ? State.OPENING : State.RESTING, nowNanos);
+      close(displaced ? State.OPENING : State.RESTING, nowNanos);
       inquest.closed(wake);
       return 0;
     }

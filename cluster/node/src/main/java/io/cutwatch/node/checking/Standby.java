@@ -1,5 +1,6 @@
 package io.cutwatch.node.checking;
 
+import io.cutwatch.checker.Lead;
 import io.cutwatch.ledger.LedgerView;
 import io.cutwatch.ledger.Run;
 import io.cutwatch.node.checking.JobPlacement.NodeState;
@@ -40,7 +41,7 @@ public final class Standby {
   private static final long HAND_OVER_NANOS = Duration.ofSeconds(3).toNanos();
 
   /**
-   * A node asks the racers at this interval times the square of its distance from them in the
+   * A node asks the racers at this interval times about the square of its distance from them in the
    * ranking, so that the questions of all nodes add up to few.
    */
   private static final long LOOK_NANOS = Duration.ofSeconds(1).toNanos();
@@ -75,7 +76,7 @@ public final class Standby {
   private final Plans plans;
   private volatile Map<Job, Decision> decisions = Map.of();
 
-  /** The jobs that no node ahead of this one is keeping up with. */
+  /** The jobs that neither its partner nor a node ahead of it is keeping up with. */
   private volatile Set<Job> uncovered = Set.of();
 
   private volatile Map<Job, Source> kept = Map.of();
@@ -111,9 +112,10 @@ public final class Standby {
     return jobs;
   }
 
-  /** Whether this node is the one to report a job's detections at once. Any thread may ask. */
-  public boolean isFirst(Job job) {
-    return uncovered.contains(job) || plans.isFirst(job);
+  /** What this node is to match at once, if it does the job. Any thread may ask. */
+  public Lead leadOf(Job job) {
+    Run run = ledger.findRun(job.run()).orElse(null);
+    return run == null || uncovered.contains(job) ? Lead.ALL : plans.of(run).leadOf(job, self);
   }
 
   /** The jobs that this node is the keeper of, each with the node to copy from. */
@@ -137,9 +139,10 @@ public final class Standby {
         Decision last = decisions.getOrDefault(job, new Decision(Role.WATCHING, nowNanos, false));
         int rank = plan.rank(job, self);
         List<Address> ahead = plan.ranking(job).subList(0, Math.min(rank, MAX_ASKED));
-        if (rank > 0 && last.role() != Role.WATCHING) {
-          round.expect(ahead);
-          judgements.add(() -> addIfUncovered(job, round.states(job, ahead), nowUncovered));
+        if (last.role() != Role.WATCHING) {
+          List<Address> others = rank > 0 ? ahead : plan.racers(job).stream().skip(1).toList();
+          round.expect(others);
+          judgements.add(() -> addIfUncovered(job, round.states(job, others), nowUncovered));
         }
         if (rank < JobPlacement.RACERS) {
           boolean recovers =
@@ -223,7 +226,7 @@ public final class Standby {
   private static boolean isDue(Decision last, long distance, long nowNanos) {
     return last.role() != Role.WATCHING
         || last.doubted()
-        || nowNanos - last.agreedNanos() >= distance * distance * LOOK_NANOS;
+        || nowNanos - last.agreedNanos() >= distance * (distance + 1) * LOOK_NANOS;
   }
 
   private Decision judge(

@@ -29,7 +29,7 @@ public final class ThreadedRunner implements TaskRunner {
     /** A backlog is to be cleared. */
     BEHIND(1),
     /** Detections wait for it. */
-    FIRST(4),
+    LEADING(4),
     /** Another checker is ahead. */
     TRAILING(16);
 

@@ -2,6 +2,7 @@ package io.cutwatch.node.checking;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutwatch.checker.Lead;
 import io.cutwatch.ledger.Command;
 import io.cutwatch.ledger.RecordedDetection;
 import io.cutwatch.ledger.RunWatch;
@@ -164,7 +165,7 @@ class ArmingTurnsTest {
 
   private void pass(RunChecker checker, int seconds) {
     for (int tick = 0; tick < 20 * seconds; tick++) {
-      checker.runIsNow(ledger.view().run("r"), true);
+      checker.runIsNow(ledger.view().run("r"), Lead.ALL);
       time.pass(Duration.ofMillis(50));
       while (!ledger.held.isEmpty()) {
         ledger.commitNext();
@@ -198,7 +199,7 @@ class ArmingTurnsTest {
                 ledger, histories, root, Lenders.NONE, time, Runnable::run, true));
     var context = new NodeContext(time, ledger, histories, saved, memory);
     var checker = new RunChecker(Job.whole("r"), context);
-    checker.runIsNow(ledger.view().run("r"), true);
+    checker.runIsNow(ledger.view().run("r"), Lead.ALL);
     return checker;
   }
 }

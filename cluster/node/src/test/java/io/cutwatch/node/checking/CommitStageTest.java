@@ -3,6 +3,7 @@ package io.cutwatch.node.checking;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.api.Timing;
+import io.cutwatch.checker.Lead;
 import io.cutwatch.ledger.Command;
 import io.cutwatch.ledger.DetectionBatches;
 import io.cutwatch.model.Pieces;
@@ -119,7 +120,7 @@ class CommitStageTest implements DetectionBatches.Timer {
     var memory = new MemoryAccount(64 << 20);
     var context = new NodeContext(time, ledger, histories, saved, memory);
     var checker = new RunChecker(Job.whole("r"), context);
-    checker.runIsNow(ledger.view().run("r"), true);
+    checker.runIsNow(ledger.view().run("r"), Lead.ALL);
     return checker;
   }
 

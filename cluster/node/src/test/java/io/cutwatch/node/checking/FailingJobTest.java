@@ -3,6 +3,7 @@ package io.cutwatch.node.checking;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.cutwatch.checker.Lead;
 import io.cutwatch.ledger.Command;
 import io.cutwatch.ledger.Ledger;
 import io.cutwatch.ledger.LedgerView;
@@ -148,7 +149,7 @@ class FailingJobTest {
     assertThat(jobs.get(0).health().problem()).contains("exhausted the heap");
 
     real.submit(new Command.RemoveWatches("r", List.of("bad"))).join();
-    jobs.get(0).runIsNow(real.view().run("r"), true);
+    jobs.get(0).runIsNow(real.view().run("r"), Lead.ALL);
     time.pass(Duration.ofSeconds(1));
 
     assertThat(jobs.get(0).health().problem()).isNull();
@@ -243,7 +244,7 @@ class FailingJobTest {
                 real, histories, root, Lenders.NONE, time, Runnable::run, true));
     var job =
         new RunChecker(Job.whole(run), new NodeContext(time, ledger, histories, saved, memory));
-    job.runIsNow(real.view().run(run), true);
+    job.runIsNow(real.view().run(run), Lead.ALL);
     jobs.add(job);
   }
 

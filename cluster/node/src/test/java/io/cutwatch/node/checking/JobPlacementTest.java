@@ -2,6 +2,7 @@ package io.cutwatch.node.checking;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutwatch.checker.Lead;
 import io.cutwatch.ledger.Command;
 import io.cutwatch.ledger.LocalLedger;
 import io.cutwatch.ledger.Member;
@@ -15,6 +16,7 @@ import io.cutwatch.node.peers.NodeHealth;
 import io.cutwatch.wire.Address;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -114,21 +116,28 @@ class JobPlacementTest {
   }
 
   @Test
-  void theSecondRacerReportsAtOnceWhileTheFirstIsDownOrBehind() {
-    Standby second = standbys.get(ranked.get(1));
+  void eachRacerLeadsHalfAndAllWhileItsPartnerIsDownOrBehind() {
     checkersAfter(2);
-    assertThat(second.isFirst(WHOLE)).isFalse();
-    down.add(ranked.get(0));
-    checkersAfter(3);
-    assertThat(second.isFirst(WHOLE)).isTrue();
-    assertThat(standbys.get(ranked.get(2)).isFirst(WHOLE)).isFalse();
-    down.clear();
-    behind = (node, job) -> node.equals(ranked.get(0));
-    checkersAfter(1);
-    assertThat(second.isFirst(WHOLE)).isTrue();
-    behind = (node, job) -> false;
-    checkersAfter(1);
-    assertThat(second.isFirst(WHOLE)).isFalse();
+    assertThat(leads(0, 1, 2)).containsExactly(Lead.EVEN, Lead.ODD, Lead.NONE);
+    for (int racer = 0; racer < 2; racer++) {
+      Address ailing = ranked.get(racer);
+      down.add(ailing);
+      checkersAfter(3);
+      assertThat(leads(1 - racer, 2)).containsExactly(Lead.ALL, Lead.NONE);
+      down.clear();
+      behind = (node, job) -> node.equals(ailing);
+      checkersAfter(1);
+      assertThat(leads(1 - racer)).containsExactly(Lead.ALL);
+      behind = (node, job) -> false;
+      checkersAfter(1);
+      assertThat(leads(0, 1)).containsExactly(Lead.EVEN, Lead.ODD);
+    }
+  }
+
+  private List<Lead> leads(int... ranks) {
+    return Arrays.stream(ranks)
+        .mapToObj(rank -> standbys.get(ranked.get(rank)).leadOf(WHOLE))
+        .toList();
   }
 
   @Test
@@ -198,7 +207,7 @@ class JobPlacementTest {
     restarted.nodeHasRestarted();
     standbys.put(racer, restarted);
     assertThat(checkersAfter(25)).containsExactly(1, 2);
-    assertThat(standbys.get(ranked.get(1)).isFirst(WHOLE)).isTrue();
+    assertThat(leads(1)).containsExactly(Lead.ALL);
 
     if (partnerFails) {
       down.add(ranked.get(1));

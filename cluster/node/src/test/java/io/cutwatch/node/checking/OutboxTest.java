@@ -158,26 +158,6 @@ class OutboxTest {
     assertThat(((Command.RecordDetections) ledger.commitNext()).detections()).isNotEmpty();
   }
 
-  @Test
-  void aSecondRacerJustAheadOfTheFirstSendsNothingUntilThatStops() {
-    long id = ledger.view().run("r").watch("loud").id();
-    var second = new Outbox(ledger, "r", () -> false, found -> null, () -> {});
-    second.open("loud", id);
-    commitAsRival(id, detection("loud", 0));
-    assertThat(second.isCommitted("loud", detection("loud", 0).instance())).isTrue();
-    for (int round = 1; round <= 50; round++) {
-      commitAsRival(id, detection("loud", round - 1));
-      second.detected(detection("loud", round));
-      second.pump(round * Outbox.RIVAL_PATIENCE_NANOS);
-    }
-    assertThat(ledger.held).isEmpty();
-    second.pump(51 * Outbox.RIVAL_PATIENCE_NANOS);
-    ledger.commitNext();
-    second.detected(detection("loud", 51));
-    second.pump(51 * Outbox.RIVAL_PATIENCE_NANOS);
-    assertThat(ledger.held).hasSize(1);
-  }
-
   private void commitAsRival(long id, Detection found) {
     ledger.real.submit(new Command.RecordDetections("r", id, List.of(Encoded.of(found)))).join();
   }

@@ -2,6 +2,7 @@ package io.cutwatch.node.checking;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutwatch.checker.Lead;
 import io.cutwatch.ledger.Command;
 import io.cutwatch.ledger.LocalLedger;
 import io.cutwatch.model.BadInputException;
@@ -122,7 +123,7 @@ class QuestionsAfterALossTest {
                 ledger, histories, root, Lenders.NONE, time, Runnable::run, true));
     var memory = new MemoryAccount(32 << 20);
     job = new RunChecker(Job.whole("r"), new NodeContext(time, ledger, histories, saved, memory));
-    job.runIsNow(ledger.view().run("r"), true);
+    job.runIsNow(ledger.view().run("r"), Lead.ALL);
     time.pass(Duration.ofSeconds(1));
   }
 }

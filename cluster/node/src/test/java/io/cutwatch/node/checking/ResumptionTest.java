@@ -4,6 +4,7 @@ import static io.cutwatch.node.Patience.eventually;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutwatch.checker.Lead;
 import io.cutwatch.checker.base.BaseMaker;
 import io.cutwatch.checker.base.Forgetting;
 import io.cutwatch.ledger.Command;
@@ -564,7 +565,7 @@ class ResumptionTest {
                   ledger, store, directory, lenders, time, this::inBackground, true));
       var memory = new MemoryAccount(32 << 20);
       var context = new NodeContext(time, ledger, store, snapshots, memory);
-      new CheckerHost(checkers, context, run -> checks ? Set.of(job) : Set.of(), any -> true)
+      new CheckerHost(checkers, context, run -> checks ? Set.of(job) : Set.of(), any -> Lead.ALL)
           .start();
       nodes.add(this);
     }

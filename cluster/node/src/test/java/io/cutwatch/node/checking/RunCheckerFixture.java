@@ -1,5 +1,6 @@
 package io.cutwatch.node.checking;
 
+import io.cutwatch.checker.Lead;
 import io.cutwatch.ledger.Command;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.node.histories.ScriptedHistories;
@@ -51,7 +52,7 @@ abstract class RunCheckerFixture {
             new JobSnapshots.Config(ledger, histories, root, lenders, time, Runnable::run, true));
     var context = new NodeContext(time, ledger, histories, saved, memory);
     var checker = new RunChecker(Job.whole(run), context);
-    checker.runIsNow(ledger.view().run(run), first);
+    checker.runIsNow(ledger.view().run(run), first ? Lead.ALL : Lead.NONE);
     return checker;
   }
 }

@@ -7,6 +7,7 @@ import io.cutwatch.api.DebuggerException;
 import io.cutwatch.api.RunFinish;
 import io.cutwatch.api.Timing;
 import io.cutwatch.api.Verdict;
+import io.cutwatch.checker.Lead;
 import io.cutwatch.checker.base.TrimmedUnreadException;
 import io.cutwatch.history.Provenance;
 import io.cutwatch.ledger.Command;
@@ -83,7 +84,7 @@ class RunCheckerTest extends RunCheckerFixture {
     time.pass(Duration.ofSeconds(1));
     assertThat(ledger.commitNext()).isInstanceOf(Command.RecordDetections.class);
 
-    lagging.runIsNow(ledger.view().run("set"), true);
+    lagging.runIsNow(ledger.view().run("set"), Lead.ALL);
     for (int second = 0; second < 3; second++) {
       time.pass(Duration.ofSeconds(1));
       while (!ledger.held.isEmpty()) {

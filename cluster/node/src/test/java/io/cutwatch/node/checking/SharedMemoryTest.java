@@ -2,6 +2,7 @@ package io.cutwatch.node.checking;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutwatch.checker.Lead;
 import io.cutwatch.ledger.Command;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.node.peers.NodeHealth;
@@ -407,7 +408,7 @@ class SharedMemoryTest extends RunCheckerFixture {
 
     List<String> most = watches.stream().limit(9_980).map(WatchSpec::name).toList();
     ledger.real.submit(new Command.RemoveWatches("large", most)).join();
-    large.runIsNow(ledger.view().run("large"), true);
+    large.runIsNow(ledger.view().run("large"), Lead.ALL);
     time.pass(Duration.ofSeconds(1));
     assertThat(large.health().problem()).isNull();
     var progress = large.progress(Duration.ofMinutes(1));

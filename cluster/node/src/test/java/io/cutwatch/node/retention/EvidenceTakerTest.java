@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cutwatch.api.Explanation;
+import io.cutwatch.checker.Lead;
 import io.cutwatch.ledger.Codec;
 import io.cutwatch.ledger.Command;
 import io.cutwatch.ledger.Evidence;
@@ -300,7 +301,8 @@ class EvidenceTakerTest {
                 real, histories, data.checkers(), Lenders.NONE, scheduler, Runnable::run, false));
     var checkers = new Checkers();
     var context = new NodeContext(scheduler, real, histories, saved, MemoryAccount.ofGuest());
-    host = own.add(new CheckerHost(checkers, context, run -> Set.of(Job.whole("r")), job -> true));
+    host =
+        own.add(new CheckerHost(checkers, context, run -> Set.of(Job.whole("r")), job -> Lead.ALL));
     host.start();
     var local =
         new LocalPeer(

@@ -210,7 +210,10 @@ class RetainerTest {
     List<Address> both = List.of(SELF, new Address(Address.LOOPBACK, 4));
     // Of two nodes, the second racer goes first.
     Address racer =
-        new Plans(SELF, ledger.view(), () -> both).isFirst(Job.whole("r")) ? SELF : both.get(1);
+        new Plans(SELF, ledger.view(), () -> both)
+            .of(ledger.view().run("r"))
+            .racers(Job.whole("r"))
+            .get(0);
     restart(racer, both);
     otherWorks = true;
     pass(10 * RETAIN_SECONDS);

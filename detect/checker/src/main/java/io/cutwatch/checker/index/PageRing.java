@@ -43,6 +43,8 @@ final class PageRing {
   // These count words.
   private long held;
   private long written;
+  private long writtenBefore;
+  private long mostWords;
   private long roomForPass;
   private long demand;
 
@@ -130,6 +132,17 @@ final class PageRing {
     demand = Long.MAX_VALUE;
   }
 
+  long bytesWritten() {
+    return Long.BYTES * writtenBefore;
+  }
+
+  /** Has it keep the latest so many bytes, and some before. Returns whether it has the room. */
+  boolean keep(long bytes) {
+    long wanted = (bytes + bytes / 8) / Long.BYTES + 2 * roomForPass;
+    demand = Math.max(demand, wanted);
+    return bytes == 0 || wanted <= mostWords;
+  }
+
   /** Has it keep about so many passes like the latest, if {@link #endPass} allows. */
   void growToPasses(int count) {
     demand = Math.max(demand, count * roomForPass);
@@ -144,7 +157,8 @@ final class PageRing {
       demand = Math.max(demand, held + held / 4);
       misses = 0;
     }
-    demand = Math.min(mostBytes / Long.BYTES, demand);
+    mostWords = mostBytes / Long.BYTES;
+    demand = Math.min(mostWords, demand);
     int fitting = (int) Math.min(1 << OFFSET_BITS, Long.highestOneBit(demand / FEWEST_FRAMES));
     if (fitting != frameWords) {
       frameWords = fitting;
@@ -158,6 +172,7 @@ final class PageRing {
     while (held + (long) frameWords * spares.size() > demand) {
       spares.remove();
     }
+    writtenBefore += written;
     written = 0;
   }
 

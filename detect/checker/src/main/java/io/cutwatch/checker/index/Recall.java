@@ -1,11 +1,15 @@
 package io.cutwatch.checker.index;
 
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Ends the shards' turns early, so that the index can take in the pass that is ahead. It is the
  * last task of its batch, and so runs when a thread has nothing else to do. No thread then waits
  * for the slowest shard, which goes on from its own position in the next step.
  */
 public final class Recall implements Runnable {
+  private @Nullable BooleanSupplier interruption;
   private boolean expected;
   private volatile boolean sounded;
 
@@ -13,6 +17,12 @@ public final class Recall implements Runnable {
   public void reset(boolean isInBatch) {
     expected = isInBatch;
     sounded = false;
+    interruption = null;
+  }
+
+  /** Until the next {@link #reset}, it also sounds while this is true. */
+  public void soundWhile(BooleanSupplier condition) {
+    interruption = condition;
   }
 
   @Override
@@ -25,7 +35,7 @@ public final class Recall implements Runnable {
     return expected && !sounded;
   }
 
-  boolean hasSounded() {
-    return sounded;
+  public boolean hasSounded() {
+    return sounded || (interruption != null && interruption.getAsBoolean());
   }
 }

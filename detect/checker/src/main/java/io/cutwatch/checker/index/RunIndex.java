@@ -237,6 +237,16 @@ public final class RunIndex {
     return Math.max(1, liveCount() / HISTORIES_PER_STRIDE);
   }
 
+  /** A mark for {@link #keepPages}. */
+  public long pageBytesWritten() {
+    return log().ring.bytesWritten();
+  }
+
+  /** Tries to keep the pages since that mark. False if it soon could not. */
+  public boolean keepPages(long mark) {
+    return log().ring.keep(pageBytesWritten() - mark);
+  }
+
   public int liveCount() {
     return timelines.size() - endedCount;
   }

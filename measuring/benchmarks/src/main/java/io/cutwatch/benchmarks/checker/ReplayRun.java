@@ -71,7 +71,7 @@ public final class ReplayRun implements Findings {
     ReplayRun replay = new ReplayRun(Path.of(args[0]), Pattern.compile(args[4]));
     var pool = Executors.newCachedThreadPool(Daemons.named("tasks"));
     Pace pace = Pace.named(args[1], replay.recording);
-    Urgency urgency = pace.hosts() > 0 ? Urgency.FIRST : Urgency.BEHIND;
+    Urgency urgency = pace.hosts() > 0 ? Urgency.LEADING : Urgency.BEHIND;
     var runner = new ThreadedRunner(pool, Integer.parseInt(args[2]), () -> urgency, replay.stages);
     long memoryBytes = args[3].equals("node") ? replay.nodesGrant() : Long.parseLong(args[3]) << 20;
     Path scratch = Files.createTempDirectory("cutwatch-replay");
