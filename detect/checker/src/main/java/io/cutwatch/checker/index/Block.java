@@ -52,20 +52,19 @@ final class Block {
   Block(Blocks owner, Extent extent, byte[] stored, IndexedRecords records, PageEncoder encoder) {
     this.owner = owner;
     this.extent = extent;
-    rows = new Rows(records.number());
+    rows = new Rows();
     rows.makeRoom(1);
     rows.startAfter(0, extent.time(), extent.time(), extent.position(), extent.wall());
-    encoder.sink = this::add;
+    encoder.writeTo(rows.ring);
     encoder.usePeers(records.declared.isShelved() ? records.summaries().shelvedPeers() : null);
     encoder.encode(records.rewound(extent), stored, 0, stored.length, 0, Long.MAX_VALUE);
     encoder.finish();
-    bytes += rows.receives.bytes() + rows.events.lists.bytes();
+    encoder.listIn(rows, records.number());
+    bytes += rows.ring.heldBytes() + rows.receives.bytes() + rows.events.lists.bytes();
+    takeNotes(encoder.takeRareRecords());
   }
 
-  private void add(Page page) {
-    rows.list(page.copyTo(rows.ring));
-    bytes += (long) Long.BYTES * page.end(Page.CHANGES);
-    var rare = new RareRecords(page.words, page.start(Page.RARE), page.end(Page.RARE));
+  private void takeNotes(RareRecords rare) {
     while (rare.next()) {
       if (rare.type() == NOTE) {
         notes.put(rare.record.time(), rare.record.text());

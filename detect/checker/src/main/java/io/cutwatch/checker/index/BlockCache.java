@@ -46,7 +46,9 @@ final class BlockCache {
   }
 
   synchronized PageEncoder lendEncoder() {
-    return encoders.isEmpty() ? new PageEncoder(null, forgottenPeers) : encoders.pop();
+    return encoders.isEmpty()
+        ? new PageEncoder(null, forgottenPeers, ReceiveEncoder.Listener.NONE)
+        : encoders.pop();
   }
 
   /**

@@ -4,7 +4,7 @@ import java.util.Arrays;
 import java.util.function.IntFunction;
 
 /**
- * A page's section that says where {@link Block}s start, and has the {@link Summaries} taken there.
+ * The news of where {@link Block}s start, with the {@link Summaries} taken there.
  *
  * <pre>
  * entry:  timeline, offset, time, position, wall time, how many words its summary has; those words

@@ -1,5 +1,7 @@
 package io.cutwatch.checker.index;
 
+import java.util.Arrays;
+
 /**
  * A page's events, sorted by flag and then by bucket of keys. Those that change no flag are under
  * {@link FlagNames#NONE}. A <em>run</em> has one flag and bucket, and each process's events in
@@ -15,44 +17,72 @@ final class ChangeList {
   private static final int LATEST_TIME = 1;
   private static final int HEADER_WORDS = 2;
 
-  private final Page page;
+  private final long[] words;
+  private final int end;
+
+  /** The {@link PageRing place} of the array's first word. */
+  private final long origin;
+
   private int at;
 
-  /** Starts at the page's first run. */
-  ChangeList(Page page) {
-    this.page = page;
-    at = page.start(Page.CHANGES);
+  /** Starts at the first run of the list that has so many words from this place on. */
+  ChangeList(PageRing ring, long place, int length) {
+    words = ring.frame(place);
+    at = PageRing.offset(place);
+    end = at + length;
+    origin = PageRing.place(place, -at, 0);
   }
 
-  /** Adds the list to a draft that has the events from this offset on. */
-  static void write(EventSection events, int eventsStart, RadixSort sort, Draft draft) {
-    long[] keys = new long[events.count()];
-    int[] routes = new int[keys.length];
-    for (int i = 0; i < keys.length; i++) {
-      EventRow event = events.event(i);
-      routes[i] = event.route();
-      keys[i] = (long) event.flag() * ChangeLogs.BUCKETS + routes[i] % ChangeLogs.BUCKETS;
-    }
-    sort.reset(keys.length);
-    sort.sortBy(keys);
-    for (int next = 0; next < keys.length; ) {
-      long key = keys[sort.indexAt(next)];
-      int header = draft.extend(HEADER_WORDS);
-      int first = next;
-      int end = Math.min(keys.length, first + PageRing.MAX_COUNT);
-      long latest = 0;
-      long textWords = 0;
-      for (; next < end && keys[sort.indexAt(next)] == key; next++) {
-        int index = sort.indexAt(next);
-        int distance = draft.size - eventsStart - events.offset(index);
-        long print = print(routes[index]);
-        draft.add(EventRow.header(events.timeline(index)) | print << Character.SIZE | distance);
-        EventRow event = events.event(index);
-        latest = Math.max(latest, event.time());
-        textWords += event.textWords();
+  /** Sorts the events of one page. */
+  static final class Writer {
+    private final RadixSort sort = new RadixSort();
+
+    // For each event, its run's key; and its entry, but with its offset for its distance.
+    private long[] keys = {};
+    private long[] entries = {};
+    private int count;
+
+    /** {@code route} is 0 for an event with no key. */
+    void add(int timeline, int offset, int flag, int route) {
+      if (count == keys.length) {
+        keys = Arrays.copyOf(keys, 2 * count + 2);
+        entries = Arrays.copyOf(entries, keys.length);
       }
-      draft.words[header] = key << Integer.SIZE | textWords << Byte.SIZE | (next - first);
-      draft.words[header + LATEST_TIME] = latest;
+      keys[count] = (long) flag * ChangeLogs.BUCKETS + route % ChangeLogs.BUCKETS;
+      entries[count++] =
+          (long) timeline << Integer.SIZE | (long) print(route) << Character.SIZE | offset;
+    }
+
+    /** Adds the list to the draft that has the events. */
+    void write(Draft draft) {
+      sort.reset(count);
+      sort.sortBy(keys);
+      int first = draft.extend((HEADER_WORDS + 1) * count);
+      draft.size = writeRuns(draft.words, first);
+      count = 0;
+    }
+
+    /** Returns where they end. */
+    private int writeRuns(long[] out, int first) {
+      int at = first;
+      for (int next = 0; next < count; ) {
+        long key = keys[sort.indexAt(next)];
+        int header = at;
+        int last = Math.min(count, next + PageRing.MAX_COUNT);
+        long latest = 0;
+        long textWords = 0;
+        for (at += HEADER_WORDS; next < last && keys[sort.indexAt(next)] == key; next++, at++) {
+          long entry = entries[sort.indexAt(next)];
+          int offset = (char) entry;
+          out[at] = entry - offset + (at - offset);
+          long lead = latest - EventRow.timeIn(out[offset]);
+          latest -= lead & (lead >> (Long.SIZE - 1));
+          textWords += EventRow.textWordsAt(out, offset);
+        }
+        out[header] = key << Integer.SIZE | textWords << Byte.SIZE | (at - header - HEADER_WORDS);
+        out[header + LATEST_TIME] = latest;
+      }
+      return at;
     }
   }
 
@@ -62,7 +92,7 @@ final class ChangeList {
   }
 
   static int timelineAt(long[] words, int entry) {
-    return EventRow.timeline(words[entry]);
+    return (int) (words[entry] >>> Integer.SIZE);
   }
 
   /** Only its getters are of use. */
@@ -71,7 +101,7 @@ final class ChangeList {
   }
 
   boolean hasRun() {
-    return at < page.end(Page.CHANGES);
+    return at < end;
   }
 
   void nextRun() {
@@ -79,7 +109,7 @@ final class ChangeList {
   }
 
   private int key() {
-    return (int) (page.words[at] >>> Integer.SIZE);
+    return (int) (words[at] >>> Integer.SIZE);
   }
 
   int flag() {
@@ -91,15 +121,15 @@ final class ChangeList {
   }
 
   int count() {
-    return (int) page.words[at] & PageRing.MAX_COUNT;
+    return (int) words[at] & PageRing.MAX_COUNT;
   }
 
   long latestTime() {
-    return page.words[at + LATEST_TIME];
+    return words[at + LATEST_TIME];
   }
 
   int textWords() {
-    return (int) page.words[at] >>> Byte.SIZE;
+    return (int) words[at] >>> Byte.SIZE;
   }
 
   private int entry(int index) {
@@ -108,18 +138,18 @@ final class ChangeList {
 
   /** Of so many of the run's entries, from this one on. */
   long place(int index, int count) {
-    return page.place(entry(index), count);
+    return PageRing.place(origin, entry(index), count);
   }
 
   int timeline(int index) {
-    return timelineAt(page.words, entry(index));
+    return timelineAt(words, entry(index));
   }
 
   int printOf(int index) {
-    return (int) page.words[entry(index)] >>> Character.SIZE;
+    return (int) words[entry(index)] >>> Character.SIZE;
   }
 
   EventRow event(int index) {
-    return eventAt(page.words, entry(index));
+    return eventAt(words, entry(index));
   }
 }

@@ -89,11 +89,11 @@ public final class ChangeLogs {
     }
   }
 
-  /** Takes one step's pages, while no shard runs. */
-  void add(List<Page> pages) {
+  /** Takes one step's lists, while no shard runs. */
+  void add(List<ChangeList> lists) {
     steps++;
-    for (Page page : pages) {
-      for (var changes = new ChangeList(page); changes.hasRun(); changes.nextRun()) {
+    for (ChangeList changes : lists) {
+      for (; changes.hasRun(); changes.nextRun()) {
         Listeners some = changes.flag() < listeners.length ? listeners[changes.flag()] : null;
         if (some != null) {
           some.tell(steps, changes);

@@ -63,8 +63,9 @@ final class Cursors {
       reader.begin();
       tasks.add(new DecodeTask(run, tables, tasks.size(), reader, work));
     }
-    log.beginPass();
-    return List.copyOf(tasks);
+    List<Runnable> all = new ArrayList<>(tasks);
+    all.addAll(log.beginPass());
+    return all;
   }
 
   synchronized void countInStep(long bytes) {

@@ -66,8 +66,9 @@ final class Declarations {
     band.flags.add(slot, flag);
   }
 
-  void requireFlag(long number) {
-    checked(number, band.flags.counts[slot]);
+  /** The plain flag that has this number in the history. It throws if none has. */
+  int flag(long number) {
+    return (int) band.flags.get(slot, checked(number, band.flags.counts[slot]));
   }
 
   /** A receive's number for its sender, once that is known to have been declared. */

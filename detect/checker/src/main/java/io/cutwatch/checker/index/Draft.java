@@ -2,7 +2,7 @@ package io.cutwatch.checker.index;
 
 import java.util.Arrays;
 
-/** The words of a {@link Page}, or of one of its sections, while it is being written. */
+/** The words of a page, or of some news, while they are being written. */
 final class Draft {
   /** A packed entry is read and written as two words, so this many must follow the last. */
   static final int SLACK = 1;

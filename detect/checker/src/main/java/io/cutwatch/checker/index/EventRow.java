@@ -12,7 +12,7 @@ import java.util.Arrays;
  * the history goes on.
  *
  * <pre>
- * header:  the row's timeline, its {@link FlagFilter#markOf marks}, the words of its entries
+ * header:  how many words its entries have
  * entry:   time and half of the kind; position and the other half; wall time; detail;
  *          then the words of a key that is text; then any value
  * kind:    flag, has a value, has a note, the key is text, type
@@ -44,31 +44,9 @@ public final class EventRow {
     this.end = end;
   }
 
-  /** Of a row with no entry yet. Its length and marks are added to this. */
-  static long header(int timeline) {
-    return (long) timeline << Integer.SIZE;
-  }
-
-  static long markInHeader(int flag) {
-    return (long) FlagFilter.markOf(flag) << HALF;
-  }
-
-  static int timeline(long header) {
-    return (int) (header >>> Integer.SIZE);
-  }
-
-  static int marks(long header) {
-    return (int) header >>> HALF;
-  }
-
-  /** Of the entries. */
-  static int length(long header) {
-    return (char) header;
-  }
-
   /** The row whose header is here. */
   static EventRow at(long[] words, int header) {
-    return new EventRow(words, header + 1, header + 1 + length(words[header]));
+    return new EventRow(words, header + 1, header + 1 + (int) words[header]);
   }
 
   /** Has only a SKIP. */
@@ -80,16 +58,10 @@ public final class EventRow {
 
   static void write(
       long[] out, int at, long time, long position, int kind, long wall, long detail) {
-    out[at + TIME] = time << HALF;
-    out[at + POSITION] = position << HALF;
+    out[at + TIME] = time << HALF | (char) kind;
+    out[at + POSITION] = position << HALF | kind >>> HALF;
     out[at + WALL] = wall;
     out[at + DETAIL] = detail;
-    addToKind(out, at, kind);
-  }
-
-  static void addToKind(long[] out, int at, int bits) {
-    out[at + TIME] |= (char) bits;
-    out[at + POSITION] |= bits >>> HALF;
   }
 
   /**
@@ -118,7 +90,11 @@ public final class EventRow {
 
   /** The words of a key that is text. */
   int textWords() {
-    return has(TEXT_KEY) ? (int) detail() : 0;
+    return textWordsAt(words, at);
+  }
+
+  static int textWordsAt(long[] words, int entry) {
+    return (words[entry + TIME] & TEXT_KEY) != 0 ? (int) words[entry + DETAIL] : 0;
   }
 
   private int following() {

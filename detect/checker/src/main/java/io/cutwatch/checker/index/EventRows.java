@@ -30,30 +30,13 @@ final class EventRows {
     lists = new RowLists(ring, WALL);
   }
 
-  /** As {@link Rows#list}. */
-  void add(Page page, int first) {
-    int[] timelines = new int[RowLists.BATCH];
-    for (int at = page.start(Page.EVENTS), end = page.end(Page.EVENTS); at < end; ) {
-      int count = 0;
-      for (int next = at; next < end && count < timelines.length; ) {
-        timelines[count++] = EventRow.timeline(page.words[next]) - first;
-        next += 1 + EventRow.length(page.words[next]);
-      }
-      lists.touch(timelines, count);
-      for (int i = 0; i < count; i++) {
-        var last = EventRow.at(page.words, at);
-        while (!last.isLast()) {
-          last.next();
-        }
-        long position = last.position() << MARK_BITS | EventRow.marks(page.words[at]);
-        lists.add(timelines[i], last.time(), page.place(at, 0), position, last.wall());
-        at += 1 + EventRow.length(page.words[at]);
-      }
-    }
+  /** The word that a row's entry has for its position. */
+  static long positionWord(long position, int marks) {
+    return position << MARK_BITS | marks;
   }
 
   void startAfter(int timeline, long time, long position, long wall) {
-    lists.add(timeline, time, PageRing.GONE, position << MARK_BITS, wall);
+    lists.add(timeline, time, PageRing.GONE, positionWord(position, 0), wall);
   }
 
   /** At a history's last entry by this time, or at a SKIP with the state after that. */
@@ -109,7 +92,7 @@ final class EventRows {
       long later = wanted;
       for (; later != 0 && words < COPIED_WORDS; later &= later - 1) {
         long place = lists.get(timeline, first + Long.numberOfTrailingZeros(later), PLACE);
-        words += EventRow.length(ring.frame(place)[PageRing.offset(place)]);
+        words += (int) ring.frame(place)[PageRing.offset(place)];
       }
       copy = copied + words > copy.length ? Arrays.copyOf(copy, copied + words) : copy;
       for (; wanted != later; wanted &= wanted - 1) {

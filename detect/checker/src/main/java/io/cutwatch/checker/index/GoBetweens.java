@@ -130,7 +130,7 @@ public final class GoBetweens {
       if (!lists.ring.has(place) || lists.get(timeline, row, TIME) <= least) {
         return;
       }
-      var entries = new ReceiveRow(lists.ring.frame(place), PageRing.offset(place));
+      var entries = new ReceiveRow(lists.ring, place);
       for (int i = entries.countBy(time) - 1; i >= 0 && left > 0; i--, left--) {
         long entry = entries.entry(i);
         long sentAt = entries.time(entry) - entries.lag(entry);
@@ -152,7 +152,7 @@ public final class GoBetweens {
       if (!lists.ring.has(place)) {
         return 0;
       }
-      var entries = new ReceiveRow(lists.ring.frame(place), PageRing.offset(place));
+      var entries = new ReceiveRow(lists.ring, place);
       left -= entries.count();
       effort.spend(1 + entries.count() / HEARERS_PER_EFFORT);
       for (int i = 0, length = entries.count(); i < length; i++) {

@@ -84,7 +84,7 @@ public final class Hearers {
     long[] to = pairs;
     for (int next = 0; nextRow < end; nextRow++) {
       long place = get(nextRow, PLACE);
-      var row = new ReceiveRow(log.ring.frame(place), PageRing.offset(place));
+      var row = new ReceiveRow(log.ring, place);
       for (int i = 0, length = row.count(); i < length; i++, next += 2) {
         long entry = row.entry(i);
         to[next] = row.time(entry);

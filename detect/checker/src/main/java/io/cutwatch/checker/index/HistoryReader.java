@@ -2,25 +2,22 @@ package io.cutwatch.checker.index;
 
 import io.cutwatch.history.CorruptHistoryException;
 import java.util.List;
-import java.util.stream.Stream;
 
 /**
  * One task's part of a pass. It encodes the bytes that it is given, and keeps the pages until the
  * index takes them in. It changes nothing that a shard reads, so it can run beside those. No two
  * readers of a pass may have timelines of the same {@link Band}.
  */
-final class HistoryReader {
+final class HistoryReader implements ReceiveEncoder.Listener {
   /** Of the history that it has entered, as far as that has been encoded. */
   final ByteCounts counts;
 
-  private final RunIndex run;
-  private final RecordState state;
-  private final Transposer transposer;
-  private final PageEncoder encoder;
+  final MessagesBySender bySender = new MessagesBySender();
 
-  /** By section, the news of all its pages. */
-  private final Draft[] news =
-      Stream.generate(Draft::new).limit(Page.SECTIONS).toArray(Draft[]::new);
+  private final RunIndex run;
+  private final PageLog log;
+  private final RecordState state;
+  private final PageEncoder encoder;
 
   /** Otherwise the index has read these bytes before, and needs no news of them. */
   private final boolean isNew;
@@ -34,21 +31,18 @@ final class HistoryReader {
     isNew = tables instanceof RunTables;
     counts = new ByteCounts(tables);
     state = new RecordState(tables.encoded, 0);
-    transposer = new Transposer(log);
-    encoder =
-        new PageEncoder(
-            isNew ? new PageEncoder.Numbering(run.numbers(), run.flagNames()) : null,
-            run.forgottenPeers());
-    encoder.sink = isNew ? this::add : transposer::add;
-  }
-
-  static List<Transposer> transposersOf(List<HistoryReader> readers) {
-    return readers.stream().map(reader -> reader.transposer).toList();
+    this.log = log;
+    var numbering = isNew ? new PageEncoder.Numbering(run.numbers(), run.flagNames()) : null;
+    encoder = new PageEncoder(numbering, run.forgottenPeers(), this);
+    encoder.writeTo(log.ring);
   }
 
   void begin() {
     encoder.runRecords = run.recordsRead();
     bytes = 0;
+    bySender.clear();
+    // Those of old history were taken when it was new.
+    encoder.takeRareRecords();
   }
 
   void enter(int timeline) {
@@ -105,7 +99,6 @@ final class HistoryReader {
   void finish() {
     leave();
     encoder.finish();
-    transposer.sort();
   }
 
   /** How many it has read in this pass. */
@@ -113,32 +106,45 @@ final class HistoryReader {
     return bytes;
   }
 
-  private void add(Page page) {
-    for (int section = Page.RARE; section < Page.SECTIONS; section++) {
-      news[section].add(page.words, page.start(section), page.end(section) - page.start(section));
-    }
-    transposer.add(page);
+  @Override
+  public void heard(int timeline, long[] messages, int from, int to) {
+    log.landmarks.heard(timeline, messages, from, to);
+  }
+
+  @Override
+  public void heardAll(long[] messages, int length) {
+    bySender.add(messages, length);
+  }
+
+  /** How many receives and events it has read in this pass. Call it once. */
+  long takeCount() {
+    return encoder.takeCount();
   }
 
   /** Gives the timelines their progress and their rare records. Call it while no task runs. */
   void updateTimelines() {
-    Progress.takeIn(news[Page.PROGRESS], run);
-    var rare = new RareRecords(news[Page.RARE].words, 0, news[Page.RARE].size);
+    Progress.takeIn(encoder.progress, run);
+    RareRecords rare = encoder.takeRareRecords();
     while (rare.next()) {
       run.numbered(rare.timeline()).take(rare);
     }
-    news[Page.PROGRESS].clear();
-    news[Page.RARE] = new Draft();
+    encoder.progress.clear();
   }
 
-  /** Call this and the next after {@link #updateTimelines}. Tasks may do so at once. */
-  void countChanges() {
-    tally.takeIn(news[Page.TALLY], run);
-    news[Page.TALLY].clear();
+  /** Call this and the rest after {@link #updateTimelines}. Tasks may do so at once. */
+  void listRows() {
+    encoder.listIn(log.rows, 0);
+    tally.takeIn(encoder.events.tally, run);
+    encoder.events.tally.clear();
+  }
+
+  void moveChangesTo(List<ChangeList> all) {
+    all.addAll(encoder.events.changeLists);
+    encoder.events.changeLists.clear();
   }
 
   void startBlocks() {
-    BlockStarts.takeIn(news[Page.BLOCKS], run::numbered);
-    news[Page.BLOCKS].clear();
+    BlockStarts.takeIn(encoder.blocks, run::numbered);
+    encoder.blocks.clear();
   }
 }

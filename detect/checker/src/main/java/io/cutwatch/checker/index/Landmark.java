@@ -18,13 +18,10 @@ final class Landmark {
 
   private long ownTime;
 
-  /** By timeline: its latest time that is known to be in the past. */
-  private long[] past = {};
-
-  /**
-   * By timeline: how long after {@link #ownTime} it is known to be in the future. Threads read what
-   * others write, which is safe for an {@code int}: it is seen whole, and either value is true.
-   */
+  // By timeline: how long before its own time the past is known to reach, and how long after it the
+  // future starts. Threads read what others write, which is safe for an int: it is seen whole, and
+  // either value is true.
+  private int[] before = {};
   private int[] future = {};
 
   /** The timelines in the past, in the order in which they were found. */
@@ -43,14 +40,14 @@ final class Landmark {
 
   /** Forgets what it knew, and stands for this point of a run with so many timelines. */
   void moveTo(int timeline, long time, int timelines) {
-    if (past.length < timelines) {
-      past = new long[timelines + timelines / 8];
-      future = new int[past.length];
+    if (future.length < timelines) {
+      before = new int[timelines + timelines / 8];
+      future = new int[before.length];
     }
-    Arrays.fill(past, 0);
+    Arrays.fill(before, NEVER);
     Arrays.fill(future, NEVER);
     ownTime = time;
-    past[timeline] = time;
+    before[timeline] = 0;
     future[timeline] = 0;
     found.clear();
     found.addInt(timeline);
@@ -62,14 +59,20 @@ final class Landmark {
    * point.
    */
   boolean isBetween(int target, long least, int later, long time) {
-    return Math.max(target, later) < past.length
-        && past[target] >= least
+    return Math.max(target, later) < future.length
+        && latestInPast(target) >= least
         && isInFuture(later, time);
   }
 
   /** The target's latest time that it shows to precede the later point, or 0. */
   long lastBefore(int target, int later, long time) {
-    return isBetween(target, 1, later, time) ? past[target] : 0;
+    return isBetween(target, 1, later, time) ? latestInPast(target) : 0;
+  }
+
+  /** The timeline's latest time that is known to be in the past, or 0. */
+  private long latestInPast(int timeline) {
+    int distance = before[timeline];
+    return distance == NEVER ? 0 : ownTime - distance;
   }
 
   private boolean isInFuture(int timeline, long time) {
@@ -79,15 +82,19 @@ final class Landmark {
   /** How many timelines are known to have it in their past. */
   int countFollowers() {
     int followers = 0;
-    for (int each = 0; each < past.length; each++) {
+    for (int each = 0; each < future.length; each++) {
       followers += future[each] == NEVER ? 0 : 1;
     }
     return followers;
   }
 
+  boolean hasPastToSearch() {
+    return searched < found.size();
+  }
+
   /** Searches its past breadth first, in up to so many more timelines. */
   void extendPast(long timelines) {
-    for (long left = timelines; left > 0 && searched < found.size(); left--) {
+    for (long left = timelines; left > 0 && hasPastToSearch(); left--) {
       int timeline = found.getInt(searched++);
       if (log.frontier.isDirect(timeline)) {
         searchPast(timeline);
@@ -97,37 +104,37 @@ final class Landmark {
 
   private void searchPast(int timeline) {
     int left = RECEIVES_IN_VAIN;
-    for (long time = past[timeline];
+    for (long time = latestInPast(timeline);
         left > 0 && time > 0 && receives.readFrom(log.rows, timeline, 0, time, left);
         time = receives.rest()) {
       for (int i = 0; i < receives.size(); i++, left--) {
         int sender = PackedPoint.timeline(receives.heard(i));
         long sentAt = PackedPoint.time(receives.heard(i));
-        if (sender < past.length && sentAt > 0) {
-          if (past[sender] == 0) {
+        if (sender < future.length && sentAt > 0 && ownTime - sentAt < NEVER) {
+          if (before[sender] == NEVER) {
             found.addInt(sender);
             left = RECEIVES_IN_VAIN + 1;
           }
-          past[sender] = Math.max(past[sender], sentAt);
+          before[sender] = Math.min(before[sender], (int) (ownTime - sentAt));
         }
       }
     }
   }
 
-  /** Looks whether a row of receives puts its timeline in the future. Tasks call this at once. */
-  void extendFuture(long[] page, int at) {
-    var row = new ReceiveRow(page, at);
-    for (int i = 0; i < row.count(); i++) {
-      long entry = row.entry(i);
-      int sender = row.other(entry);
-      if (sender < past.length && isInFuture(sender, row.time(entry) - row.lag(entry))) {
-        future[row.timeline()] = (int) Math.min(NEVER, row.time(entry) - ownTime);
+  /** Looks whether some of its receives put a timeline in the future. Tasks call this at once. */
+  void extendFuture(int timeline, long[] messages, int from, int to) {
+    for (int at = from; at < to; at += MessagesBySender.WORDS) {
+      long sent = messages[at + MessagesBySender.SENT];
+      int sender = PackedPoint.timeline(sent);
+      if (sender < future.length && isInFuture(sender, PackedPoint.time(sent))) {
+        long time = PackedPoint.time(messages[at + MessagesBySender.RECEIVED]);
+        future[timeline] = (int) Math.min(NEVER, time - ownTime);
         return;
       }
     }
   }
 
   boolean mayGainFollower(int timeline) {
-    return timeline < past.length && future[timeline] == NEVER;
+    return timeline < future.length && future[timeline] == NEVER;
   }
 }

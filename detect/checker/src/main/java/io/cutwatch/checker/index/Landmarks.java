@@ -36,6 +36,7 @@ public final class Landmarks {
   private Landmark newest;
   private Landmark older;
   private long recordsSinceReview;
+  private long recordsOfLastPass;
 
   // As of the last review.
   private int followers;
@@ -84,15 +85,20 @@ public final class Landmarks {
         || (before > 1 && earlier.get(before - 2).isBetween(target, least, from, time));
   }
 
-  /** Takes a page's receives. Tasks may call this at once. */
-  void heard(Page page) {
-    for (int at = page.start(Page.RECEIVES), end = page.end(Page.RECEIVES); at < end; ) {
-      var row = new ReceiveRow(page.words, at);
-      if (newest.mayGainFollower(row.timeline()) && frontier.isDirect(row.timeline())) {
-        newest.extendFuture(page.words, at);
-      }
-      at = row.end();
+  /**
+   * As {@link ReceiveEncoder.Listener#heard}. Tasks may call this at once, and beside the shards.
+   */
+  void heard(int timeline, long[] messages, int from, int to) {
+    if (newest.mayGainFollower(timeline) && frontier.isDirect(timeline)) {
+      newest.extendFuture(timeline, messages, from, to);
     }
+  }
+
+  /** A task that goes on with the newest one's past, unless that is done. It only reads the log. */
+  List<Runnable> searches() {
+    return newest.hasPastToSearch()
+        ? List.of(() -> newest.extendPast(1 + recordsOfLastPass / RECORDS_PER_SEARCHED_PROCESS))
+        : List.of();
   }
 
   /**
@@ -102,7 +108,7 @@ public final class Landmarks {
    *     landmark; or 0
    */
   void update(long records, LongSupplier sample, int live, int timelines) {
-    newest.extendPast(1 + records / RECORDS_PER_SEARCHED_PROCESS);
+    recordsOfLastPass = records;
     recordsSinceReview += records;
     long heard = recordsSinceReview >= spacing(live) ? sample.getAsLong() : 0;
     int sender = PackedPoint.timeline(heard);

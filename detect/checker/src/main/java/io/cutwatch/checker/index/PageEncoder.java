@@ -13,13 +13,12 @@ import static io.cutwatch.history.HistoryFormat.SKIP;
 import io.cutwatch.history.CorruptHistoryException;
 import io.cutwatch.history.HistoryDecoder;
 import io.cutwatch.history.PeerNumbers;
-import java.util.List;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Turns stored bytes into {@link Page}s. Those depend only on the bytes, on each history's {@link
- * RecordState}, which it moves on, and on the run's numbers. It knows of no index and no watch.
+ * Turns stored bytes into pages of rows in a {@link PageRing}, and into <em>news</em> for the
+ * index. Those depend only on the bytes, on each history's {@link RecordState}, which it moves on,
+ * and on the run's numbers. It knows of no watch. See journal/one-log.md.
  */
 final class PageEncoder {
   /** What gives the peers and flags that histories declare their numbers in the run. */
@@ -28,26 +27,20 @@ final class PageEncoder {
   private final @Nullable Numbering numbering;
   private final ForgottenPeers forgottenPeers;
 
-  /** It gets each page, which is good only during that call. */
-  Consumer<Page> sink = page -> {};
+  /** It gets the pages. */
+  private PageRing ring = new PageRing();
 
   /** At the end of the last record that was taken, unless one was refused. */
   private final HistoryDecoder record = new HistoryDecoder();
 
-  private final Draft draft = new Draft();
-  private final ReceiveSection receives = new ReceiveSection(draft);
-  private final EventSection events = new EventSection();
+  private final ReceiveEncoder receives;
+  final EventEncoder events;
 
-  private final RadixSort sort = new RadixSort();
-  private final Draft rare = new Draft();
-  private final Draft progress = new Draft();
-  private final Draft tally = new Draft();
-  private final Draft blocks = new Draft();
+  private Draft rare = new Draft();
 
-  /** In the order of their sections. */
-  private final List<Draft> news = List.of(rare, progress, tally, blocks);
-
-  private int receiveCount;
+  // The other news, beside that of the events. Its taker clears it.
+  final Draft progress = new Draft();
+  final Draft blocks = new Draft();
 
   /**
    * About how many records of the whole run have been encoded, to tell which histories are hubs.
@@ -61,10 +54,18 @@ final class PageEncoder {
   private int accepted;
 
   /** {@code numbering} is null if the bytes have been encoded before, so that all is declared. */
-  PageEncoder(@Nullable Numbering numbering, ForgottenPeers forgottenPeers) {
+  PageEncoder(
+      @Nullable Numbering numbering,
+      ForgottenPeers forgottenPeers,
+      ReceiveEncoder.Listener listener) {
     this.forgottenPeers = forgottenPeers;
     this.numbering = numbering;
-    draft.extend(Page.HEADER_WORDS);
+    receives = new ReceiveEncoder(listener);
+    events = new EventEncoder(numbering != null);
+  }
+
+  void writeTo(PageRing next) {
+    ring = next;
   }
 
   /** For one that encodes a single history again, whose peers are not in its band. */
@@ -90,17 +91,14 @@ final class PageEncoder {
     accepted = from;
     try {
       do {
-        if (!receives.hasRoom() || events.draft.size + rare.size > Page.FULL_WORDS) {
+        if (!receives.hasRoom()) {
           writeWaiting(history);
         }
         readSomeReceives(history, untilTime);
         history.reached(record);
         accepted = record.offset();
         if (numbering != null && history.isBlockDue(offsetOfIndex0 + accepted)) {
-          writeWaiting(history);
-          if (!history.awaitsEvent()) {
-            BlockStarts.write(blocks, history, offsetOfIndex0 + accepted, runRecords);
-          }
+          startBlock(history, offsetOfIndex0 + accepted);
         }
       } while (accepted < to
           && record.time() < untilTime
@@ -133,6 +131,13 @@ final class PageEncoder {
     }
   }
 
+  private void startBlock(RecordState history, long offset) {
+    writeWaiting(history);
+    if (!history.awaitsEvent()) {
+      BlockStarts.write(blocks, history, offset, runRecords);
+    }
+  }
+
   /** The index in the bytes up to which the last call took them. */
   int accepted() {
     return accepted;
@@ -160,8 +165,8 @@ final class PageEncoder {
     int type = record.next();
     Declarations declared = history.declared;
     if (type >= RAISE && type <= LOWER_KEY) {
-      declared.requireFlag(record.argument());
-      events.addChange(history.number(), type, record, history.isNoted());
+      int flag = declared.flag(record.argument());
+      events.addChange(history.number(), type, record, history.isNoted(), flag);
       history.addedEvent(record.time());
       if (type == RAISE_KEY && history.mayHaveOldKeys() && record.keyNumber() < 0) {
         writeRare(history, bytes, offsetOfIndex0);
@@ -173,6 +178,9 @@ final class PageEncoder {
     } else if (type != HistoryDecoder.INCOMPLETE) {
       takeRare(type, history, bytes, offsetOfIndex0);
     }
+    if (events.page.isFull()) {
+      events.seal(ring);
+    }
     return type != HistoryDecoder.INCOMPLETE;
   }
 
@@ -183,7 +191,7 @@ final class PageEncoder {
 
   private void takeRare(int type, RecordState history, byte[] bytes, long offsetOfIndex0) {
     if (type == RAISED_TWICE) {
-      history.declared.requireFlag(record.argument());
+      history.declared.flag(record.argument());
     }
     if (type == OPEN && numbering != null) {
       forgottenPeers.requireNew(record);
@@ -239,42 +247,41 @@ final class PageEncoder {
   /** Call between histories, before anything moves the band's peers. */
   void writeWaiting() {
     if (band != null) {
-      receiveCount +=
-          receives.write(shelvedPeers == null ? band.peers.words : shelvedPeers, numbering != null);
-      events.nameFlags(band.flags, numbering == null ? null : tally);
+      receives.write(shelvedPeers == null ? band.peers.words : shelvedPeers, numbering != null);
     }
-    if (draft.size + events.draft.size + rare.size > Page.FULL_WORDS) {
-      seal();
+    if (receives.page.isFull()) {
+      receives.page.seal(ring);
     }
   }
 
-  /** Hands over all that it has taken. */
+  /** Has all that it has taken be in the ring. */
   void finish() {
     writeWaiting();
-    if (draft.size + events.draft.size + rare.size + progress.size > Page.HEADER_WORDS) {
-      seal();
-    }
+    receives.page.seal(ring);
+    events.seal(ring);
   }
 
-  private void seal() {
-    Page.endSection(draft, Page.RECEIVES);
-    int eventsStart = draft.size;
-    events.endRow();
-    draft.add(events.draft.words, 0, events.draft.size);
-    Page.endSection(draft, Page.EVENTS);
-    if (numbering != null) {
-      ChangeList.write(events, eventsStart, sort, draft);
-    }
-    Page.endSection(draft, Page.CHANGES);
-    for (int section = Page.RARE; section < Page.SECTIONS; section++) {
-      Draft own = news.get(section - Page.RARE);
-      draft.add(own.words, 0, own.size);
-      own.size = 0;
-      Page.endSection(draft, section);
-    }
-    sink.accept(Page.of(draft, receiveCount + events.count()));
-    draft.size = Page.HEADER_WORDS;
-    receiveCount = 0;
-    events.clear();
+  /** Those since the last call. It keeps no room for them, since most come as a run starts. */
+  RareRecords takeRareRecords() {
+    var taken = new RareRecords(rare);
+    rare = new Draft();
+    return taken;
+  }
+
+  /** How many receives and events it has written since the last call. */
+  long takeCount() {
+    long count = receives.count + events.count;
+    receives.count = 0;
+    events.count = 0;
+    return count;
+  }
+
+  /**
+   * Lists the rows that it has finished, in lists that number the timelines from {@code first}.
+   * Tasks may do so at once, for different timelines.
+   */
+  void listIn(Rows rows, int first) {
+    receives.page.listIn(rows.receives, first);
+    events.page.listIn(rows.events.lists, first);
   }
 }

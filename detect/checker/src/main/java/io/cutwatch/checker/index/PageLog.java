@@ -15,7 +15,7 @@ final class PageLog {
 
   private static final int PASSES_PER_SHRINKING = 256;
 
-  final Rows rows = new Rows(0);
+  final Rows rows = new Rows();
   final PageRing ring = rows.ring;
   final RowLists hearers = new RowLists(ring, RowLists.PLACE);
   final Frontier frontier = new Frontier();
@@ -30,7 +30,6 @@ final class PageLog {
   private int timelines;
   private long memoryBytes;
   private long records;
-  private int unlisted;
 
   /** The ring has pages that are not listed yet, and must keep them. */
   private boolean hasPassAhead;
@@ -51,8 +50,10 @@ final class PageLog {
     }
   }
 
-  void beginPass() {
+  /** Returns any tasks of its own, which may run beside the pass's and the shards. */
+  List<Runnable> beginPass() {
     hasPassAhead = true;
+    return landmarks.searches();
   }
 
   /** Call while no task runs, before anything concerns so many timelines. */
@@ -69,56 +70,34 @@ final class PageLog {
    *
    * @param chores any other work that may run beside that
    */
-  long endPass(List<Transposer> parts, List<Runnable> chores, TaskRunner tasks) {
-    List<Page> pages = Transposer.pagesOf(parts);
-    long added = pages.stream().mapToLong(Page::records).sum();
+  long endPass(List<HistoryReader> readers, List<Runnable> chores, TaskRunner tasks) {
+    List<MessagesBySender> parts = new ArrayList<>();
+    List<Runnable> all = new ArrayList<>(chores);
+    long added = 0;
+    for (HistoryReader reader : readers) {
+      added += reader.takeCount();
+      parts.add(reader.bySender);
+      all.add(reader::listRows);
+    }
     records += added;
-    parts.forEach(part -> part.omitMisfits(frontier));
     while (writers.size() < parts.size()) {
       writers.add(new TransposeTask(frontier, hearers, writers.size()));
     }
-    writers.forEach(writer -> writer.assign(parts, timelines));
-    List<Runnable> all = new ArrayList<>();
-    unlisted = parts.size();
-    for (Transposer part : parts) {
-      all.add(
-          () -> {
-            part.listPages();
-            if (isLastListed()) {
-              landmarks.update(added, () -> sample(pages), run.liveCount(), timelines);
-            }
-          });
+    for (TransposeTask writer : writers.subList(0, parts.size())) {
+      writer.assign(parts, timelines);
+      all.add(writer);
     }
-    all.addAll(chores);
-    all.addAll(writers.subList(0, parts.size()));
     tasks.runAll(all);
+    landmarks.update(added, () -> sample(parts), run.liveCount(), timelines);
     hasPassAhead = false;
     makeRoom(1 + timelines / PASSES_PER_SHRINKING);
     return added;
   }
 
-  private synchronized boolean isLastListed() {
-    return --unlisted == 0;
-  }
-
   /** The sender's {@link PackedPoint} word of any one receive, or perhaps 0. */
-  private long sample(List<Page> pages) {
+  private long sample(List<MessagesBySender> parts) {
     long hash = Hashes.mix(records) >>> 1;
-    if (pages.isEmpty()) {
-      return 0;
-    }
-    Page page = pages.get((int) (hash % pages.size()));
-    int at = page.start(Page.RECEIVES);
-    int length = page.end(Page.RECEIVES) - at;
-    if (length == 0) {
-      return 0;
-    }
-    var row = new ReceiveRow(page.words, at);
-    for (long chosen = at + (hash >>> Integer.SIZE) % length; row.end() <= chosen; ) {
-      row = new ReceiveRow(page.words, row.end());
-    }
-    long entry = row.entry(row.count() - 1);
-    return PackedPoint.of(row.other(entry), row.time(entry) - row.lag(entry));
+    return parts.get((int) (hash % parts.size())).sample(hash >>> Integer.SIZE);
   }
 
   private void makeRoom(int listsToShrink) {

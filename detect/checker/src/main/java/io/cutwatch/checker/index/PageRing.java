@@ -68,6 +68,10 @@ final class PageRing {
     return place >>> FRAME_SHIFT >= oldest;
   }
 
+  long heldBytes() {
+    return Long.BYTES * held;
+  }
+
   /** It has all places above this one. */
   long lastGone() {
     return (oldest << FRAME_SHIFT) - 1;

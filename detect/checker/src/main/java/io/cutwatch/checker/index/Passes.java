@@ -7,8 +7,8 @@ import java.util.function.Consumer;
 
 /**
  * Takes new history into the index a pass at a time, in two stages. Tasks first encode a pass and
- * sort it by sender, which they can do while the shards read the index. The index then takes it in,
- * while no shard runs. In between, the pass is <em>ahead</em>, and counts as unread.
+ * divide it by sender, which they can do while the shards read the index. The index then takes it
+ * in, while no shard runs. In between, the pass is <em>ahead</em>, and counts as unread.
  */
 public final class Passes {
   private final RunIndex run;
@@ -68,13 +68,11 @@ public final class Passes {
     ahead = List.of();
     run.addNamedTimelines();
     pass.forEach(HistoryReader::updateTimelines);
-    List<Transposer> parts = HistoryReader.transposersOf(pass);
-    List<Page> pages = Transposer.pagesOf(parts);
-    List<Runnable> chores = new ArrayList<>();
-    chores.add(() -> run.changes().add(pages));
-    chores.add(() -> pass.forEach(HistoryReader::startBlocks));
-    pass.forEach(reader -> chores.add(reader::countChanges));
-    recordsOfLast = run.log().endPass(parts, chores, tasks);
+    List<ChangeList> changes = new ArrayList<>();
+    pass.forEach(reader -> reader.moveChangesTo(changes));
+    List<Runnable> chores =
+        List.of(() -> run.changes().add(changes), () -> pass.forEach(HistoryReader::startBlocks));
+    recordsOfLast = run.log().endPass(pass, chores, tasks);
     records += recordsOfLast;
     run.changed();
   }

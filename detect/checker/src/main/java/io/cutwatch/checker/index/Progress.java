@@ -1,8 +1,8 @@
 package io.cutwatch.checker.index;
 
 /**
- * A page's section that says how far some histories have been read. It holds once all pages of the
- * pass have been taken in.
+ * The news of how far some histories have been read. It holds once all rows of the pass have been
+ * listed.
  *
  * <pre>
  * entry:  timeline, the bytes read, the bytes tried; then its {@link RecordState}

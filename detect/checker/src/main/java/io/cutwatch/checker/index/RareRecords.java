@@ -7,7 +7,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /**
- * Reads a page's records that concern a history as a whole, such as its opening, flags' names,
+ * Reads the news of records that concern a history as a whole, such as its opening, flags' names,
  * notes, gaps, doubts, restarts and end. They are copied as they were stored, so the common records
  * need no room for anything that these say. So is why the rest of a history is unreadable.
  *
@@ -45,10 +45,9 @@ final class RareRecords {
   private String cause = "";
 
   /** Starts before the first. */
-  RareRecords(long[] words, int start, int end) {
-    this.words = words;
-    this.end = end;
-    next = start;
+  RareRecords(Draft news) {
+    words = news.words;
+    end = news.size;
   }
 
   /** For a record that the history's state has yet to take. */

@@ -7,37 +7,36 @@ import io.cutwatch.history.HistoryDecoder;
  * entry names the other. Entries are as narrow as their row allows, mostly 25 to 35 bits.
  *
  * <pre>
- * header:  the row's latest time, how many entries it has, the bits of an age and of the other's
- *          number (a word); the row's timeline, the bits of an entry (half a word)
+ * header:  a time that no own time in the row is after; the bits of an entry, of an age and of
+ *          the other's number
  * entry:   lag, age, the other's number
  * lag:     the receiver's time less the sender's
- * age:     the row's latest time less the own time, which is that of the row's process
+ * age:     the header's time less the own time, which is that of the row's process
  * </pre>
  */
 final class ReceiveRow {
-  private static final int HEADER_BITS = Long.SIZE + Integer.SIZE;
   private static final int OTHER_BITS_WIDTH = 5;
   private static final int AGE_BITS_WIDTH = 6;
-  private static final int COUNT_SHIFT = OTHER_BITS_WIDTH + AGE_BITS_WIDTH;
+  private static final int WIDTH_SHIFT = OTHER_BITS_WIDTH + AGE_BITS_WIDTH;
   private static final int TIME_SHIFT = Long.SIZE - HistoryDecoder.TIME_BITS;
-  static final int MAX_COUNT = (1 << (TIME_SHIFT - COUNT_SHIFT)) - 1;
-  private static final int WIDTH_BITS = 6;
+  private static final int WORD_SHIFT = 6;
 
   private final long[] words;
   private final int firstBit;
+  private final int count;
   private final long header;
-  private final int tail;
 
-  ReceiveRow(long[] words, int at) {
-    this.words = words;
-    firstBit = Long.SIZE * at + HEADER_BITS;
-    header = words[at];
-    tail = (int) words[at + 1];
+  /** For a place that the ring has. */
+  ReceiveRow(PageRing ring, long place) {
+    words = ring.frame(place);
+    firstBit = firstBit(PageRing.offset(place));
+    count = PageRing.count(place);
+    header = words[PageRing.offset(place)];
   }
 
   /** As {@link PageRing#touch}. */
   static long touch(PageRing ring, long place) {
-    return ring.touch(place, 2 + PageRing.count(place) / 2);
+    return ring.touch(place, 1 + (PageRing.count(place) + 1) / 2);
   }
 
   /** How many bits the value needs. */
@@ -45,18 +44,17 @@ final class ReceiveRow {
     return Long.SIZE - Long.numberOfLeadingZeros(value);
   }
 
-  private static int wordsFor(int bits) {
-    return (bits + Long.SIZE - 1) / Long.SIZE;
+  /** Adds a row to a draft, and returns its offset. Its entries are to be {@link #put}. */
+  static int begin(Draft draft, long time, int count, int otherBits, int ageBits, int width) {
+    int at = draft.extend(1 + (count * width + Long.SIZE - 1) / Long.SIZE);
+    int shape = (width - 1) << WIDTH_SHIFT | ageBits << OTHER_BITS_WIDTH | otherBits;
+    draft.words[at] = time << TIME_SHIFT | shape;
+    return at;
   }
 
-  /** Adds a row to a draft, and returns the bit at which its first entry is to be {@link #put}. */
-  static int begin(
-      Draft draft, int timeline, long time, int count, int otherBits, int ageBits, int width) {
-    int at = draft.extend(wordsFor(HEADER_BITS + count * width));
-    int shape = count << COUNT_SHIFT | ageBits << OTHER_BITS_WIDTH | otherBits;
-    draft.words[at] = time << TIME_SHIFT | shape;
-    draft.words[at + 1] = (long) timeline << WIDTH_BITS | (width - 1);
-    return Long.SIZE * at + HEADER_BITS;
+  /** Of the first entry of the row at this offset. */
+  static int firstBit(int offset) {
+    return (offset + 1) << WORD_SHIFT;
   }
 
   static long entry(int other, long age, long lag, int otherBits, int ageBits) {
@@ -69,22 +67,22 @@ final class ReceiveRow {
    */
   static long put(long[] out, int bit, long open, long entry, int width) {
     long filled = open | entry << bit;
+    out[bit >>> WORD_SHIFT] = filled;
     long spilled = entry >>> 1 >>> ~bit;
-    out[bit >>> WIDTH_BITS] = filled;
-    out[(bit >>> WIDTH_BITS) + 1] = spilled;
-    return spilled | (filled & ((((bit & (Long.SIZE - 1)) + width) >>> WIDTH_BITS) - 1));
+    return spilled | (filled & ((((bit & (Long.SIZE - 1)) + width) >>> WORD_SHIFT) - 1));
   }
 
-  int timeline() {
-    return tail >>> WIDTH_BITS;
+  /** Call after the last entry, with the bit after it. */
+  static void end(long[] out, int bit, long open) {
+    out[bit >>> WORD_SHIFT] = open;
   }
 
-  long latestTime() {
+  private long latestTime() {
     return header >>> TIME_SHIFT;
   }
 
   int count() {
-    return (int) header >>> COUNT_SHIFT & MAX_COUNT;
+    return count;
   }
 
   /** For a receiver's row, which is in order: how many entries it has up to this time. */
@@ -101,32 +99,22 @@ final class ReceiveRow {
   }
 
   private int width() {
-    return (tail & (Long.SIZE - 1)) + 1;
+    return ((int) header >>> WIDTH_SHIFT & (Long.SIZE - 1)) + 1;
   }
 
   private int otherBits() {
     return (int) header & ((1 << OTHER_BITS_WIDTH) - 1);
   }
 
-  /** All the others' numbers are below this power of two. */
-  int othersBelow() {
-    return 1 << otherBits();
-  }
-
   private int ageBits() {
     return (int) header >>> OTHER_BITS_WIDTH & ((1 << AGE_BITS_WIDTH) - 1);
-  }
-
-  /** Where the next row starts. */
-  int end() {
-    return wordsFor(firstBit + count() * width());
   }
 
   /** A shift takes the lowest six bits of its distance. */
   long entry(int index) {
     int bit = firstBit + index * width();
-    int at = bit >>> WIDTH_BITS;
-    return (words[at] >>> bit | words[at + 1] << 1 << ~bit) & (-1L >>> ~tail);
+    int at = bit >>> WORD_SHIFT;
+    return (words[at] >>> bit | words[at + 1] << 1 << ~bit) & (-1L >>> -width());
   }
 
   int other(long entry) {

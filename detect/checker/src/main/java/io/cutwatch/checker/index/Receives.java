@@ -68,7 +68,9 @@ public final class Receives {
   /** Loads where so many timelines will be {@link #read} from, so that the misses overlap. */
   public void loadAhead(int[] timelines, int count, long through) {
     RowLists lists = run.log().rows.receives;
-    lists.touch(timelines, count);
+    for (int i = 0; i < count; i++) {
+      touched += lists.touch(timelines[i]);
+    }
     long[] places = roomFor(count);
     size = 0;
     for (int i = 0; i < count; i++) {
@@ -123,7 +125,7 @@ public final class Receives {
 
   /** Copies what is wanted of a row. Returns the time of the latest that it left out, or 0. */
   private long copy(PageRing ring, long place, long through, int wanted) {
-    var row = new ReceiveRow(ring.frame(place), PageRing.offset(place));
+    var row = new ReceiveRow(ring, place);
     int count = row.countBy(through);
     int left = Math.max(0, count - Math.max(LEAST_COPIED, wanted - size));
     long[] to = roomFor(size + count);

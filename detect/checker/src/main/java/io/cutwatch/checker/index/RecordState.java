@@ -77,7 +77,7 @@ public sealed class RecordState permits IndexedRecords {
     declared.moveTo(tables.bandOf(timeline), timeline);
   }
 
-  /** Adds its words to a page's progress. */
+  /** Adds its words to the {@link Progress}. */
   final void writeTo(Draft draft) {
     draft.add(tables.states, at, WORDS);
   }

@@ -143,7 +143,7 @@ final class Rereading {
     }
     // All of its memory was set aside, so it may as well be used.
     log.ring.growFully();
-    log.endPass(HistoryReader.transposersOf(cursors.readers()), List.of(), runner);
+    log.endPass(cursors.readers(), List.of(), runner);
     run.countReread(bytes);
     return bytes;
   }

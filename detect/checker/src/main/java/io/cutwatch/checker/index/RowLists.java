@@ -18,7 +18,7 @@ final class RowLists {
   static final int WALL = 3;
 
   /** How many to {@link #touch} at once. */
-  static final int BATCH = 64;
+  private static final int BATCH = 64;
 
   private static final int CAPACITY_BITS = 5;
   private static final long ONE_ROW = 1 << CAPACITY_BITS;
@@ -78,15 +78,26 @@ final class RowLists {
     return ((int) row & (capacity - 1)) * width;
   }
 
+  /** Adds a {@link PageWriter}'s entries, which follow their timelines, less {@code first}. */
+  void addAll(long[] entries, int length, int first) {
+    int stride = width + 1;
+    for (int from = 0; from < length; from += BATCH * stride) {
+      int to = Math.min(length, from + BATCH * stride);
+      touch(entries, from, to, first);
+      for (int at = from + 1; at < to; at += stride) {
+        add((int) entries[at - 1] - first, entries, at);
+      }
+    }
+  }
+
   /**
-   * Loads what {@link #add} will write for so many timelines into the processor's cache. In so
-   * short a loop, the misses overlap.
+   * Loads what {@link #add} will write into the processor's cache. In so short a loop, the misses
+   * overlap.
    */
-  void touch(int[] timelines, int count) {
+  private void touch(long[] entries, int from, int to, int first) {
     long sum = 0;
-    for (int i = 0; i < count; i++) {
-      long end = end(timelines[i]);
-      sum += get(timelines[i], end, TIME) + get(timelines[i], end + 1, PLACE);
+    for (int at = from; at < to; at += width + 1) {
+      sum += touch((int) entries[at] - first);
     }
     // Never so. Tasks that all wrote one field would fight over it, and the loads must stay.
     if (sum == Long.MIN_VALUE) {
@@ -94,19 +105,28 @@ final class RowLists {
     }
   }
 
+  /** Loads the end of a list into the processor's cache. The result means nothing. */
+  long touch(int timeline) {
+    return get(timeline, end(timeline), TIME) + get(timeline, end(timeline) + 1, PLACE);
+  }
+
   /** Tasks may add at once, for different timelines. */
   void add(int timeline, long time, long place, long position, long wall) {
+    add(timeline, new long[] {time, place, position, wall}, 0);
+  }
+
+  private void add(int timeline, long[] entries, int from) {
     long row = end(timeline);
     if (capacity(timeline) == 1 || ring.has(get(timeline, row + 1, PLACE))) {
       resize(timeline, 2 * capacity(timeline));
     }
     long[] list = lists[timeline];
     int at = indexOf(row, capacity(timeline));
-    list[at + TIME] = time;
-    list[at + PLACE] = place;
+    list[at + TIME] = entries[from + TIME];
+    list[at + PLACE] = entries[from + PLACE];
     if (width > POSITION) {
-      list[at + POSITION] = position;
-      list[at + WALL] = wall;
+      list[at + POSITION] = entries[from + POSITION];
+      list[at + WALL] = entries[from + WALL];
     }
     extents[timeline] += ONE_ROW;
   }

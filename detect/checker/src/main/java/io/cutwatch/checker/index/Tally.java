@@ -3,8 +3,8 @@ package io.cutwatch.checker.index;
 import static io.cutwatch.history.HistoryFormat.RAISE;
 
 /**
- * A page's section from which the index counts each history's changes. It has the history's own
- * numbers for flags, which the {@link DeclaredFlags} need not look up.
+ * The news from which the index counts each history's changes. It has the history's own numbers for
+ * flags, which the {@link DeclaredFlags} need not look up.
  *
  * <pre>
  * entry:  timeline and number; the first word of the change's {@link EventRow} entry

@@ -1,16 +1,21 @@
 package io.cutwatch.checker.index;
 
-import static io.cutwatch.checker.index.Transposer.AGE_BITS;
-import static io.cutwatch.checker.index.Transposer.AGE_SHIFT;
-import static io.cutwatch.checker.index.Transposer.age;
-import static io.cutwatch.checker.index.Transposer.lag;
-import static io.cutwatch.checker.index.Transposer.receiver;
+import static io.cutwatch.checker.index.MessagesBySender.PARTITIONS;
+import static io.cutwatch.checker.index.MessagesBySender.PARTITION_BITS;
+import static io.cutwatch.checker.index.MessagesBySender.RECEIVED;
+import static io.cutwatch.checker.index.MessagesBySender.SENT;
+import static io.cutwatch.checker.index.MessagesBySender.WORDS;
 
+import java.util.Arrays;
 import java.util.List;
 
 /**
- * Writes who heard from some senders in a pass, as pages of {@link ReceiveRow}s that the node keeps
- * to itself. No two tasks have the same sender.
+ * Sorts some partitions of a pass's {@link MessagesBySender}, and writes who heard from each sender
+ * as {@link ReceiveRow}s. No two tasks have the same partition.
+ *
+ * <pre>
+ * hearer:  how long before the sender's latest time it was sent, lag, receiver
+ * </pre>
  */
 final class TransposeTask implements Runnable {
   private static final int MAX_ROW = 48;
@@ -18,112 +23,217 @@ final class TransposeTask implements Runnable {
   /** A sender with several rows has its receives sorted into about so many buckets for each. */
   private static final int BUCKETS_PER_ROW = 16;
 
+  private static final int RECEIVER_BITS = ReceiveRow.bits(PackedPoint.MAX_TIMELINES - 1);
+  private static final int LAG_BITS = 24;
+  private static final int AGE_SHIFT = RECEIVER_BITS + LAG_BITS;
+  private static final int AGE_BITS = Long.SIZE - 1 - AGE_SHIFT;
+  private static final int SIGN = Long.SIZE - 1;
+
   private final Frontier frontier;
   private final RowLists lists;
   private final int number;
-  private final Draft draft = new Draft();
-  private List<Transposer> parts = List.of();
-  private int timelines;
-  private long[] gathered = {};
+  private final PageWriter page = new PageWriter(RowLists.PLACE);
+  private List<MessagesBySender> parts = List.of();
+
+  /**
+   * For each sender of the partition, by its {@link #indexOf index}: its latest time in the pass;
+   * then how many messages it has, and later where its hearers start and end.
+   */
+  private long[] senders = {};
+
+  private long[] hearers = {};
   private long[] byAge = {};
+  private int[] bucketStarts = {};
 
   TransposeTask(Frontier frontier, RowLists lists, int number) {
     this.frontier = frontier;
     this.lists = lists;
     this.number = number;
-    draft.extend(Page.HEADER_WORDS);
   }
 
-  /** There are as many tasks as these. */
-  void assign(List<Transposer> sorted, int timelineCount) {
-    parts = sorted;
-    timelines = timelineCount;
+  /** There are as many tasks as parts. */
+  void assign(List<MessagesBySender> read, int timelines) {
+    parts = read;
+    int length = 2 * Band.TIMELINES * (bandOf(timelines) + 1);
+    senders = length > senders.length ? new long[length] : senders;
+  }
+
+  /** Among the bands of its partition, which are at most 64. */
+  private static int bandOf(int sender) {
+    return sender >> (Band.SLOT_BITS + PARTITION_BITS);
+  }
+
+  private static int indexOf(int sender) {
+    return 2 * (bandOf(sender) << Band.SLOT_BITS | Band.slotOf(sender));
+  }
+
+  private static long age(long hearer) {
+    return hearer >>> AGE_SHIFT;
+  }
+
+  private static long lag(long hearer) {
+    return hearer >>> RECEIVER_BITS & ((1 << LAG_BITS) - 1);
+  }
+
+  private static int receiver(long hearer) {
+    return (int) hearer & ((1 << RECEIVER_BITS) - 1);
   }
 
   @Override
   public void run() {
-    var hearing = new Transposer[parts.size()];
-    for (int band = number; band * Band.TIMELINES < timelines; band += parts.size()) {
-      int count = 0;
-      for (Transposer part : parts) {
-        hearing[count] = part;
-        count += part.hasHeard(band) ? 1 : 0;
-      }
-      for (int slot = 0; count > 0 && slot < Band.TIMELINES; slot++) {
-        int sender = band * Band.TIMELINES + slot;
-        Transposer only = hearing[0];
-        if (count > 1) {
-          gather(sender, hearing, count);
-        } else if (only.start(sender) < only.end(sender)) {
-          write(sender, only.latest(sender), only.hearers, only.start(sender), only.end(sender));
-        }
-      }
-      for (int i = 0; i < count; i++) {
-        hearing[i].forget(band);
-      }
+    for (int partition = number; partition < PARTITIONS; partition += parts.size()) {
+      transpose(partition);
     }
-    seal();
+    page.seal(lists.ring);
+    page.listIn(lists, 0);
   }
 
-  /** Each part has counted ages from the latest time that it saw. */
-  private void gather(int sender, Transposer[] hearing, int count) {
-    long latest = 0;
+  private void transpose(int partition) {
+    long bands = 0;
+    for (int i = 0; i < parts.size(); i++) {
+      bands |= count(parts.get(i).words(partition), parts.get(i).size(partition));
+    }
     int total = 0;
-    for (int i = 0; i < count; i++) {
-      latest = Math.max(latest, hearing[i].latest(sender));
-      total += hearing[i].end(sender) - hearing[i].start(sender);
+    for (long left = bands; left != 0; left &= left - 1) {
+      total = place(Long.numberOfTrailingZeros(left), total);
     }
-    gathered = total > gathered.length ? new long[2 * total] : gathered;
-    int size = 0;
-    for (int i = 0; i < count; i++) {
-      long older = latest - hearing[i].latest(sender);
-      for (int at = hearing[i].start(sender), end = hearing[i].end(sender); at < end; at++) {
-        long hearer = hearing[i].hearers[at];
-        long age = age(hearer) + older;
-        if (age >>> AGE_BITS == 0) {
-          gathered[size++] = hearer + (older << AGE_SHIFT);
-        } else {
-          frontier.omit(sender, latest - age, receiver(hearer), latest - age + lag(hearer));
-        }
+    hearers = total > hearers.length ? new long[total + total / 2] : hearers;
+    for (int i = 0; i < parts.size(); i++) {
+      scatter(parts.get(i).words(partition), parts.get(i).size(partition));
+    }
+    for (long left = bands; left != 0; left &= left - 1) {
+      writeBand((Long.numberOfTrailingZeros(left) << PARTITION_BITS | partition) << Band.SLOT_BITS);
+    }
+  }
+
+  /** Returns a bit for each band that was heard. */
+  private long count(long[] messages, int length) {
+    long[] of = senders;
+    long bands = 0;
+    for (int at = 0; at < length; at += WORDS) {
+      int sender = PackedPoint.timeline(messages[at + SENT]);
+      long sentAt = PackedPoint.time(messages[at + SENT]);
+      int index = indexOf(sender);
+      // With a mask for a branch, since the comparison goes both ways at random.
+      long lead = of[index] - sentAt;
+      of[index] = sentAt + (lead & ~(lead >> SIGN));
+      of[index + 1]++;
+      bands |= 1L << bandOf(sender);
+    }
+    return bands;
+  }
+
+  private int place(int band, int start) {
+    long next = start;
+    for (int slot = band * Band.TIMELINES; slot < (band + 1) * Band.TIMELINES; slot++) {
+      long count = senders[2 * slot + 1];
+      senders[2 * slot + 1] = next << Integer.SIZE | next;
+      next += count;
+    }
+    return (int) next;
+  }
+
+  /** It omits a message that fits no hearer. */
+  private void scatter(long[] messages, int length) {
+    for (int at = scatterWhileFit(messages, 0, length); at < length; ) {
+      frontier.omit(
+          PackedPoint.timeline(messages[at + SENT]),
+          PackedPoint.time(messages[at + SENT]),
+          PackedPoint.timeline(messages[at + RECEIVED]),
+          PackedPoint.time(messages[at + RECEIVED]));
+      at = scatterWhileFit(messages, at + WORDS, length);
+    }
+  }
+
+  private int scatterWhileFit(long[] messages, int from, int length) {
+    long[] of = senders;
+    long[] out = hearers;
+    int at = from;
+    for (; at < length; at += WORDS) {
+      long received = messages[at + RECEIVED];
+      long sentAt = PackedPoint.time(messages[at + SENT]);
+      int index = indexOf(PackedPoint.timeline(messages[at + SENT]));
+      long lag = PackedPoint.time(received) - sentAt;
+      long age = of[index] - sentAt;
+      if ((lag >>> LAG_BITS | age >>> AGE_BITS) != 0) {
+        break;
       }
+      out[(int) of[index + 1]++] =
+          age << AGE_SHIFT | lag << RECEIVER_BITS | PackedPoint.timeline(received);
     }
-    if (size > 0) {
-      write(sender, latest, gathered, 0, size);
+    return at;
+  }
+
+  private void writeBand(int first) {
+    int firstIndex = indexOf(first);
+    long heard = 0;
+    for (int slot = 0; slot < Band.TIMELINES; slot++) {
+      long extent = senders[firstIndex + 2 * slot + 1];
+      heard |= ((extent >>> Integer.SIZE) - (int) extent) >>> SIGN << slot;
     }
+    for (; heard != 0; heard &= heard - 1) {
+      int slot = Long.numberOfTrailingZeros(heard);
+      long extent = senders[firstIndex + 2 * slot + 1];
+      write(
+          first + slot,
+          senders[firstIndex + 2 * slot],
+          (int) (extent >>> Integer.SIZE),
+          (int) extent);
+    }
+    Arrays.fill(senders, firstIndex, firstIndex + 2 * Band.TIMELINES, 0);
   }
 
   /** Takes the sender's hearers, and the latest of its times that they heard. */
-  private void write(int sender, long latest, long[] hearers, int from, int to) {
-    for (int i = latest > frontier.known(sender) ? from : to; i < to; i++) {
-      long sentAt = latest - age(hearers[i]);
-      frontier.noteIfUnread(sender, sentAt, sentAt + lag(hearers[i]));
+  private void write(int sender, long latest, int from, int to) {
+    if (latest > frontier.known(sender)) {
+      noteUnread(sender, latest, from, to);
     }
     if (to - from <= MAX_ROW) {
       writeRow(sender, latest, hearers, from, to);
       return;
     }
     // In no order, a search from a hub or in a long pass would mostly read what was sent too early.
-    sortByAge(hearers, from, to, Math.max(0, latest - frontier.lastHeard(sender)));
+    sortByAge(from, to, Math.max(0, latest - frontier.lastHeard(sender)));
     for (int first = 0; first < to - from; first += MAX_ROW) {
       writeRow(sender, latest, byAge, first, Math.min(to - from, first + MAX_ROW));
     }
   }
 
+  /** Tells the frontier of the first receive of what the sender sent after its known time. */
+  private void noteUnread(int sender, long latest, int from, int to) {
+    long unreadAges = latest - frontier.known(sender);
+    long none = 1 << LAG_BITS;
+    long first = none;
+    for (int i = from; i < to; i++) {
+      long lead = lag(hearers[i]) - age(hearers[i]) - first;
+      first += lead & ((lead & (age(hearers[i]) - unreadAges)) >> SIGN);
+    }
+    if (first != none) {
+      frontier.noteIfUnread(sender, latest, latest + first);
+    }
+  }
+
   /** Roughly, and the oldest first. Ages above the greatest count as that. */
-  private void sortByAge(long[] hearers, int from, int to, long greatestAge) {
+  private void sortByAge(int from, int to, long greatestAge) {
     int greatest = (int) Math.min(greatestAge, 1 << AGE_BITS);
     int buckets = BUCKETS_PER_ROW * ((to - from) / MAX_ROW);
     int shift = ReceiveRow.bits(greatest / buckets);
-    int[] starts = new int[buckets + 1];
+    if (to - from > byAge.length) {
+      byAge = new long[2 * (to - from)];
+      bucketStarts = new int[byAge.length];
+    }
+    int[] starts = bucketStarts;
+    long[] in = hearers;
+    long[] out = byAge;
+    Arrays.fill(starts, 0, buckets + 1, 0);
     for (int i = from; i < to; i++) {
-      starts[(Math.max(0, greatest - (int) age(hearers[i])) >> shift) + 1]++;
+      starts[(Math.max(0, greatest - (int) age(in[i])) >> shift) + 1]++;
     }
     for (int bucket = 1; bucket < buckets; bucket++) {
       starts[bucket] += starts[bucket - 1];
     }
-    byAge = to - from > byAge.length ? new long[2 * (to - from)] : byAge;
     for (int i = from; i < to; i++) {
-      byAge[starts[Math.max(0, greatest - (int) age(hearers[i])) >> shift]++] = hearers[i];
+      out[starts[Math.max(0, greatest - (int) age(in[i])) >> shift]++] = in[i];
     }
   }
 
@@ -133,39 +243,32 @@ final class TransposeTask implements Runnable {
     for (int i = from; i < to; i++) {
       all |= words[i];
       long lead = words[i] - last;
-      last += lead & (lead >> (Long.SIZE - 1));
+      last += lead & (lead >> SIGN);
     }
     long sentAt = latest - age(last);
     frontier.heard(sender, sentAt, receiver(last), sentAt + lag(last));
-    // The times of a sender's rows must not fall.
-    long time = frontier.lastHeard(sender);
     int otherBits = ReceiveRow.bits(receiver(all));
-    int ageBits = ReceiveRow.bits(age(all) + time - latest);
+    int ageBits = ReceiveRow.bits(age(all));
     int width = otherBits + ageBits + ReceiveRow.bits(lag(all));
-    if (width > Long.SIZE) {
-      frontier.omit(sender, sentAt, receiver(last), sentAt + lag(last));
-      return;
-    }
-    int at = ReceiveRow.begin(draft, sender, time, to - from, otherBits, ageBits, width);
-    long[] out = draft.words;
-    long open = out[at / Long.SIZE];
-    for (int i = from; i < to; i++, at += width) {
-      long age = age(words[i]) + time - latest;
-      long entry = ReceiveRow.entry(receiver(words[i]), age, lag(words[i]), otherBits, ageBits);
-      open = ReceiveRow.put(out, at, open, entry, width);
-    }
-    if (draft.size > Page.FULL_WORDS) {
-      seal();
+    int at = ReceiveRow.begin(page.draft, latest, to - from, otherBits, ageBits, width);
+    // The times in a sender's list must not fall.
+    page.noteRow(sender, frontier.lastHeard(sender), at, to - from);
+    pack(words, from, to, ReceiveRow.firstBit(at), otherBits, ageBits, width);
+    if (page.isFull()) {
+      page.seal(lists.ring);
     }
   }
 
-  private void seal() {
-    if (draft.size > Page.HEADER_WORDS) {
-      for (int section = Page.RECEIVES; section < Page.SECTIONS; section++) {
-        Page.endSection(draft, section);
-      }
-      Rows.addReceives(Page.of(draft, 0).copyTo(lists.ring), lists, 0);
-      draft.size = Page.HEADER_WORDS;
+  private void pack(
+      long[] words, int from, int to, int firstBit, int otherBits, int ageBits, int width) {
+    long[] out = page.draft.words;
+    long open = 0;
+    int bit = firstBit;
+    for (int i = from; i < to; i++, bit += width) {
+      long word = words[i];
+      long entry = ReceiveRow.entry(receiver(word), age(word), lag(word), otherBits, ageBits);
+      open = ReceiveRow.put(out, bit, open, entry, width);
     }
+    ReceiveRow.end(out, bit, open);
   }
 }

@@ -11,15 +11,18 @@ import io.cutwatch.history.HistoryFormat;
 import io.cutwatch.probe.StampKind;
 import io.cutwatch.probe.scripted.ScriptedProbe;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** Every page is read from a copy of its words, at another offset and with no index. */
+/** Every row is read where its list says, with no index. */
 class PageEncoderTest {
   private static final int PROCESSES = 70;
 
@@ -36,7 +39,8 @@ class PageEncoderTest {
   private final List<Event> byProcess = new ArrayList<>();
   private final List<Event> byFlag = new ArrayList<>();
   private final List<Integer> rareTypes = new ArrayList<>();
-  private long receiveBytes;
+  private final List<Receive> told = new ArrayList<>();
+  private final Set<long[]> receivePages = Collections.newSetFromMap(new IdentityHashMap<>());
 
   private static List<byte[]> histories(StampKind kind) {
     var random = new Random(1);
@@ -68,8 +72,11 @@ class PageEncoderTest {
     var encoder =
         new PageEncoder(
             new PageEncoder.Numbering(numbers, new FlagNames()),
-            new ForgottenPeers(() -> Base.START));
-    encoder.sink = this::take;
+            new ForgottenPeers(() -> Base.START),
+            this::tell);
+    var rows = new Rows();
+    rows.makeRoom(PROCESSES);
+    encoder.writeTo(rows.ring);
     var random = new Random(2);
     int[] read = new int[PROCESSES];
     while (IntStream.range(0, PROCESSES).anyMatch(i -> read[i] < histories.get(i).length)) {
@@ -81,41 +88,63 @@ class PageEncoderTest {
         encoder.leave(state, read[i], to);
       }
       encoder.finish();
+      encoder.listIn(rows, 0);
     }
-  }
-
-  private void take(Page encoded) {
-    int length = encoded.end(Page.BLOCKS);
-    long[] words = new long[3 + length + Draft.SLACK];
-    System.arraycopy(encoded.words, 0, words, 3, length);
-    var page = new Page(words, 3, PageRing.GONE);
-    receiveBytes += (long) Long.BYTES * (page.end(Page.RECEIVES) - page.start(Page.RECEIVES));
-    for (int at = page.start(Page.RECEIVES); at < page.end(Page.RECEIVES); ) {
-      var row = new ReceiveRow(words, at);
-      for (int i = 0; i < row.count(); i++) {
-        long entry = row.entry(i);
-        long time = row.time(entry);
-        receives.add(new Receive(row.timeline(), time, row.other(entry), time - row.lag(entry)));
-      }
-      at = row.end();
+    for (int timeline = 0; timeline < PROCESSES; timeline++) {
+      takeReceives(rows.receives, timeline);
+      takeEvents(rows.events.lists, timeline);
     }
-    for (int at = page.start(Page.EVENTS); at < page.end(Page.EVENTS); ) {
-      EventRow row = EventRow.at(words, at);
-      for (; row.hasEntry(); row.next()) {
-        byProcess.add(Event.of(EventRow.timeline(words[at]), row));
-      }
-      at += 1 + EventRow.length(words[at]);
-    }
-    takeChanges(page);
-    var rare = new RareRecords(words, page.start(Page.RARE), page.end(Page.RARE));
-    while (rare.next()) {
+    encoder.events.changeLists.forEach(this::takeChanges);
+    for (RareRecords rare = encoder.takeRareRecords(); rare.next(); ) {
       rareTypes.add(rare.type());
     }
   }
 
-  private void takeChanges(Page page) {
+  private void tell(int timeline, long[] messages, int from, int to) {
+    for (int at = from; at < to; at += MessagesBySender.WORDS) {
+      long received = messages[at + MessagesBySender.RECEIVED];
+      long sent = messages[at + MessagesBySender.SENT];
+      assertThat(PackedPoint.timeline(received)).isEqualTo(timeline);
+      told.add(
+          new Receive(
+              timeline,
+              PackedPoint.time(received),
+              PackedPoint.timeline(sent),
+              PackedPoint.time(sent)));
+    }
+  }
+
+  private void takeReceives(RowLists lists, int timeline) {
+    for (long number = 0; number < lists.end(timeline); number++) {
+      long place = lists.get(timeline, number, RowLists.PLACE);
+      var row = new ReceiveRow(lists.ring, place);
+      for (int i = 0; i < row.count(); i++) {
+        long entry = row.entry(i);
+        long time = row.time(entry);
+        receives.add(new Receive(timeline, time, row.other(entry), time - row.lag(entry)));
+      }
+      // With no memory to aim at, a ring has a frame of its own for each page.
+      receivePages.add(lists.ring.frame(place));
+      assertThat(lists.get(timeline, number, RowLists.TIME))
+          .isEqualTo(receives.get(receives.size() - 1).time);
+    }
+  }
+
+  private void takeEvents(RowLists lists, int timeline) {
+    for (long number = 0; number < lists.end(timeline); number++) {
+      long place = lists.get(timeline, number, RowLists.PLACE);
+      EventRow row = EventRow.at(lists.ring.frame(place), PageRing.offset(place));
+      for (; row.hasEntry(); row.next()) {
+        byProcess.add(Event.of(timeline, row));
+      }
+      assertThat(lists.get(timeline, number, RowLists.TIME))
+          .isEqualTo(byProcess.get(byProcess.size() - 1).time);
+    }
+  }
+
+  private void takeChanges(ChangeList run) {
     List<Integer> order = new ArrayList<>();
-    for (var run = new ChangeList(page); run.hasRun(); run.nextRun()) {
+    for (; run.hasRun(); run.nextRun()) {
       order.add(run.flag() * ChangeLogs.BUCKETS + run.bucket());
       for (int i = 0; i < run.count(); i++) {
         EventRow event = run.event(i);
@@ -141,10 +170,10 @@ class PageEncoderTest {
 
     encode(histories, 300);
 
-    receives.sort(Comparator.comparingInt(Receive::receiver));
-    byProcess.sort(Comparator.comparingInt(Event::timeline));
+    told.sort(Comparator.comparingInt(Receive::receiver));
     byFlag.sort(Comparator.comparingInt(Event::timeline).thenComparingLong(Event::position));
     assertThat(receives).isEqualTo(heard);
+    assertThat(told).isEqualTo(heard);
     assertThat(byProcess).isEqualTo(events);
     assertThat(byFlag).isEqualTo(events);
     assertThat(rareTypes).containsOnly(OPEN, FLAG, RESTART);
@@ -174,6 +203,7 @@ class PageEncoderTest {
   void aReceiveInALongRowTakesFewBytes() {
     encode(histories(StampKind.DIRECT), 4_000);
 
+    long receiveBytes = receivePages.stream().mapToLong(page -> page.length).sum() * Long.BYTES;
     assertThat((double) receiveBytes / receives.size()).isLessThan(4.5);
   }
 }
