@@ -1,0 +1,8 @@
+# Failures at the peak
+
+## The questions
+
+Each racer now leads half of the shards, and lets the other half sit out a burst. Does that shorten the fleet's delay on nodes of 4 cores, with TLS and a real round trip?
+And what does it cost when a racer fails with that half behind? Are the answers right when nodes are killed, paused and wiped, lose power, lose a zone, or slow down, and when hosts are cut off?
+
+One machine has no power to lose, and cannot give six nodes and 300 shippers cores of their own. The smallest cluster that answers both has six machines of 4 cores for the nodes, and four of 8 for the service.
