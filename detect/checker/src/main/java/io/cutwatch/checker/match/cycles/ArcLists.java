@@ -1,4 +1,6 @@
 package io.cutwatch.checker.match.cycles;
+import io.cutwatch.checker.index.RunIndex;
+import io.cutwatch.checker.match.elimination.Shard;
 
 import static io.cutwatch.checker.match.cycles.Arcs.EARLIER;
 import static io.cutwatch.checker.match.cycles.Arcs.LATER;
@@ -15,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Each process's arcs in the order of their starts, and how far the sweep has taken them. */
 final class ArcLists {
-  private final Arcs arcs;
+  private final RunIndex run;
+private final Arcs arcs;
   private final Effort effort;
 
   // By timeline.
@@ -25,9 +28,7 @@ final class ArcLists {
   /** No arc that is left to sweep starts before this. */
   private long leastWall = Long.MAX_VALUE;
 
-  ArcLists(Arcs arcs, Effort effort) {
-    this.arcs = arcs;
-    this.effort = effort;
+  ArcLists(Shard shard, Arcs arcs) { run = shard.run(); effort = shard.effort(); this.arcs = arcs;
   }
 
   void append(int timeline, long arc) {
@@ -122,36 +123,45 @@ final class ArcLists {
 
   /** The arcs that are left to sweep, by their {@link Rank}. */
   final class Merge implements AutoCloseable {
-    private final PriorityQueue<Rank> firsts = new PriorityQueue<>();
+    private final RankedProcesses heap = new RankedProcesses(run, last.length);
 
     private Merge() {
       effort.spend(last.length);
+      leastWall = Long.MAX_VALUE;
       for (int timeline = 0; timeline < last.length; timeline++) {
-        enqueue(timeline);
+        long arc = firstUnswept[timeline];
+        if (arc != NULL) {
+          heap.add(timeline, arcs.wall(arc), arcs.time(arc));
+        }
       }
     }
 
-    private void enqueue(int timeline) {
-      if (firstUnswept[timeline] != NULL) {
-        firsts.add(arcs.rank(firstUnswept[timeline]));
-      }
-    }
-
-    @Nullable Rank peek() {
-      return firsts.peek();
+    /** {@link Long#MAX_VALUE} if none is left. */
+    long nextWall() {
+      return heap.topWall();
     }
 
     long take() {
-      int timeline = firsts.remove().process().number();
+      int timeline = heap.top();
       long arc = firstUnswept[timeline];
-      firstUnswept[timeline] = arcs.get(arc, LATER);
-      enqueue(timeline);
+      long later = arcs.get(arc, LATER);
+      firstUnswept[timeline] = later;
+      if (later == NULL) {
+        heap.removeTop();
+      } else {
+        heap.replaceTop(timeline, arcs.wall(later), arcs.time(later));
+      }
       return arc;
+    }
+
+    /** Undoes the last {@link #take} that is left. Nothing may be taken afterwards. */
+    void putBack(long arc) {
+      sweepFrom(arcs.timeline(arc), arc);
     }
 
     @Override
     public void close() {
-      leastWall = firsts.isEmpty() ? Long.MAX_VALUE : firsts.element().wall();
+      leastWall = Math.min(leastWall, heap.topWall());
     }
   }
 

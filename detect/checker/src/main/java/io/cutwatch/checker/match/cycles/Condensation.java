@@ -37,10 +37,11 @@ final class Condensation {
   /** A repeated arc is sought among so many at each of its ends, and then by its hash. */
   private static final int FEW_ARCS = 4;
 
-  private final Scratch scratch;
+  final Graph graph;
+private final Scratch scratch;
   private final Effort effort;
   private final Arcs arcs;
-  private final Graph graph;
+  
   private final VertexOrder order;
 
   /** The arcs that came when both their ends had many. */
@@ -59,8 +60,7 @@ final class Condensation {
   }
 
   /** Takes the arc over. Returns a shortest ring if it closes the first of its component. */
-  long[] add(long arc) {
-    Key[] names = arcs.key(arc).parts();
+  long[] add(long arc, Key[] names) {
     long tail = vertexOf(names[0], BACKWARD);
     long head = vertexOf(names[1], FORWARD);
     if (tail == head && !hasRing(tail)) {

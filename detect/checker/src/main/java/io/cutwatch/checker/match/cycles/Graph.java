@@ -1,4 +1,5 @@
 package io.cutwatch.checker.match.cycles;
+import io.cutwatch.checker.scratch.Prefetch;
 
 import static io.cutwatch.checker.match.cycles.Arcs.ENDS;
 import static io.cutwatch.checker.match.cycles.Arcs.NEXT_AT_END;
@@ -32,13 +33,14 @@ final class Graph {
   private final Arcs arcs;
   private final HashIndex byPrint;
   private final FreeLists memory;
-  private final int vertexWords;
+  private final Prefetch prefetch;
+private final int vertexWords;
 
   Graph(Scratch scratch, Arcs arcs, int vertexWords) {
     this.scratch = scratch;
     this.arcs = arcs;
     this.vertexWords = vertexWords;
-    byPrint = new HashIndex(scratch);
+    byPrint = new HashIndex(scratch); prefetch = new Prefetch(scratch);
     memory = new FreeLists(scratch, Scratch.Arena.GROUPS);
   }
 
@@ -46,7 +48,11 @@ final class Graph {
     return 1 - direction;
   }
 
-  /** NULL if it has none of that name. */
+  void prefetch(Key[][] pairs) { prefetch.clear();
+for (Key[] pair : pairs) { prefetch.add(KeyPrint.high(pair[0])); prefetch.add(KeyPrint.high(pair[1])); }
+prefetch.lookUpIn(byPrint); prefetch.load(vertexWords); }
+
+/** NULL if it has none of that name. */
   long find(Key name) {
     long low = KeyPrint.low(name);
     return byPrint.find(KeyPrint.high(name), vertex -> scratch.get(vertex + PRINT_LOW) == low);

@@ -1,4 +1,6 @@
 package io.cutwatch.checker.match.cycles;
+import io.cutwatch.checker.index.Key;
+import org.agrona.collections.LongArrayList;
 
 import static io.cutwatch.checker.match.cycles.Graph.BACKWARD;
 import static io.cutwatch.checker.match.cycles.Graph.FORWARD;
@@ -113,7 +115,7 @@ final class LastingRings extends RingFinder {
       hurriedFrom = NEVER;
     }
     if (rewindTo != NEVER && !isRefuted()) {
-      lists.rewind(rewindTo);
+      lists.rewind(rewindTo); live.enterAll();
       rewindTo = NEVER;
       place = null;
       knot = Set.of();
@@ -156,9 +158,11 @@ final class LastingRings extends RingFinder {
   }
 
   @Override
-  long[] sweep(long arc) {
+  Graph graph() { return live.graph; }
+
+@Override long[] sweep(long arc, Key[] names) {
     Rank rank = arcs.rank(arc);
-    live.enterGraph(arc);
+    live.leaveGraphIfEndedBefore(lasting.least(rank.wall(), Distance.APART)); live.enterGraph(arc, names);
     if (hurriedFrom == NEVER && dueMicros(rank.wall()) >= horizon.seenMicros()) {
       hurriedFrom = rank.wall();
       hurriedVersion = run.version();
@@ -191,12 +195,10 @@ final class LastingRings extends RingFinder {
             && (knot.contains(tail) || knot.contains(head)))) {
       return NO_RING;
     }
-    Reach.Filter mayLast =
-        (arc, direction) ->
-            arcs.precedes(arc, closer)
-                && live.mostWall(arc) >= lasting.least(start, distance(arc, closer))
-                && live.mostWall(arc) >= lasting.leastForSince(Distance.APART);
-    Reach reach = Reach.smaller(graph, tail, head, mayLast, false, watch.shard().effort());
+    var stale = new LongArrayList();
+    Reach.Filter filter = (arc, direction) -> mayLastFor(closer, arc, stale);
+    Reach reach = Reach.smaller(graph, tail, head, filter, false, watch.shard().effort());
+    stale.forEachOrderedLong(live::leaveGraph);
     if (!reach.has(tail) || !reach.has(head)) {
       return NO_RING;
     }
@@ -210,7 +212,14 @@ final class LastingRings extends RingFinder {
     return ringAmong(possible, closer);
   }
 
-  private Distance distance(long arc, long other) {
+  /** An arc that is too old for any later closer as well is added to the stale ones. */
+private boolean mayLastFor(long closer, long arc, LongArrayList stale) {
+long start = arcs.wall(closer); long most = live.mostWall(arc);
+if (!arcs.precedes(arc, closer)) { return false; }
+if (most < lasting.least(start, Distance.APART)) { stale.addLong(arc); }
+return most >= lasting.least(start, distance(arc, closer)) && most >= lasting.leastForSince(Distance.APART); }
+
+private Distance distance(long arc, long other) {
     return arcs.process(arc).distanceTo(arcs.process(other));
   }
 

@@ -14,9 +14,7 @@ import io.cutwatch.checker.scratch.Scratch;
 import java.util.function.LongConsumer;
 
 /**
- * The arcs under FOR that may yet be in a ring. Nearly all fall too soon, and are forgotten at
- * once. The others enter a graph when they are swept, and leave it once the sweep is well past
- * their end.
+ * The arcs under FOR that may yet be in a ring. Nearly all fall too soon, and are forgotten at once. The others are in a graph from their sweep until they are too old for a ring, and are then kept a little longer in case the sweep goes back.
  */
 final class LiveArcs {
   /** The time of its ending event, or {@link #OPEN}. */
@@ -42,6 +40,9 @@ final class LiveArcs {
   // The arcs that have ended, in the order in which that was read.
   private long firstEnded = NULL;
   private long lastEnded = NULL;
+
+/** Those before this one have left the graph. */
+private long firstInGraph = NULL;
 
   LiveArcs(Scratch scratch, Arcs arcs, ArcLists lists, Lasting lasting) {
     this.arcs = arcs;
@@ -102,7 +103,7 @@ final class LiveArcs {
     } else {
       arcs.set(lastEnded, NEXT_ENDED, arc);
     }
-    lastEnded = arc;
+    lastEnded = arc; firstInGraph = firstInGraph == NULL ? arc : firstInGraph;
   }
 
   long endTime(long arc) {
@@ -125,15 +126,24 @@ final class LiveArcs {
         : process.lastAliveWall();
   }
 
-  void enterGraph(long arc) {
-    if (!graph.has(arc)) {
-      Key[] names = arcs.key(arc).parts();
+  void enterGraph(long arc, Key[] names) { if (!graph.has(arc)) {
       attach(arc, FORWARD, names[0]);
       attach(arc, BACKWARD, names[1]);
     }
   }
 
-  private void attach(long arc, int direction, Key name) {
+  void leaveGraph(long arc) { if (graph.has(arc)) { Key[] names = arcs.key(arc).parts(); detach(arc, FORWARD, names[0]); detach(arc, BACKWARD, names[1]); graph.setEnd(arc, FORWARD, NULL); } }
+
+/** Takes out arcs that had surely ended before this time, though perhaps not all. */
+void leaveGraphIfEndedBefore(long wall) {
+for (; firstInGraph != NULL && arcs.get(firstInGraph, MOST_WALL) < wall; firstInGraph = arcs.get(firstInGraph, NEXT_ENDED)) { leaveGraph(firstInGraph); } }
+
+/** For a sweep that goes back. A search passes over the arcs that are yet to be swept. */
+void enterAll() { firstInGraph = firstEnded;
+for (int timeline = 0; timeline < lists.timelines(); timeline++) {
+for (long arc = lists.last(timeline); arc != NULL; arc = arcs.get(arc, Arcs.EARLIER)) { enterGraph(arc, arcs.key(arc).parts()); } } }
+
+private void attach(long arc, int direction, Key name) {
     long vertex = graph.find(name);
     graph.attach(arc, direction, vertex == NULL ? graph.add(name) : vertex);
     setBefore(arc, direction, NULL);
@@ -163,12 +173,7 @@ final class LiveArcs {
   void forgetEndedBefore(long wall) {
     while (firstEnded != NULL && arcs.get(firstEnded, MOST_WALL) < wall) {
       long arc = firstEnded;
-      firstEnded = arcs.get(arc, NEXT_ENDED);
-      if (graph.has(arc)) {
-        Key[] names = arcs.key(arc).parts();
-        detach(arc, FORWARD, names[0]);
-        detach(arc, BACKWARD, names[1]);
-      }
+      firstEnded = arcs.get(arc, NEXT_ENDED); firstInGraph = firstInGraph == arc ? firstEnded : firstInGraph; leaveGraph(arc);
       lists.remove(arcs.timeline(arc), arc);
       arcs.free(arc);
     }
@@ -181,13 +186,13 @@ final class LiveArcs {
   }
 
   void save(Saver out) {
-    graph.save(out.put(firstEnded).put(lastEnded));
+    graph.save(out.put(firstEnded).put(lastEnded).put(firstInGraph));
     open.save(out);
   }
 
   void load(Loader in) {
     firstEnded = in.nextLong();
-    lastEnded = in.nextLong();
+    lastEnded = in.nextLong(); firstInGraph = in.nextLong();
     graph.load(in);
     open.load(in);
   }

@@ -1,4 +1,5 @@
 package io.cutwatch.checker.match.cycles;
+import io.cutwatch.probe.Hold;
 
 import io.cutwatch.checker.base.TrimmedHolds;
 import io.cutwatch.checker.index.Effort;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class RememberedRings extends RingFinder {
   private static final int TRIMMED_EFFORT = 40;
 
-  private final Condensation graph;
+  private final Condensation components;
 
   /** By timeline, the start of the last arc that the base had. */
   private final Long2LongHashMap trimmedThrough = new Long2LongHashMap(0);
@@ -33,7 +34,7 @@ final class RememberedRings extends RingFinder {
 
   RememberedRings(WatchContext watch) {
     super(watch, Arcs.COMMON_WORDS);
-    graph = new Condensation(watch.shard(), arcs);
+    components = new Condensation(watch.shard(), arcs);
     rebased();
   }
 
@@ -99,9 +100,11 @@ final class RememberedRings extends RingFinder {
   }
 
   @Override
-  long[] sweep(long arc) {
+  Graph graph() { return components.graph; }
+
+@Override long[] sweep(long arc, Key[] names) {
     lists.remove(arcs.timeline(arc), arc);
-    return graph.add(arc);
+    return components.add(arc, names);
   }
 
   @Override
@@ -112,7 +115,7 @@ final class RememberedRings extends RingFinder {
   @Override
   void save(Saver out) {
     super.save(out);
-    graph.save(out);
+    components.save(out);
     out.put(isPrepared).put(trimmedThrough.size());
     trimmedThrough.forEachLong((timeline, time) -> out.put(timeline).put(time));
   }
@@ -120,7 +123,7 @@ final class RememberedRings extends RingFinder {
   @Override
   void load(Loader in) {
     super.load(in);
-    graph.load(in);
+    components.load(in);
     isPrepared = in.nextBoolean();
     for (int left = in.nextInt(); left > 0; left--) {
       trimmedThrough.put(in.nextLong(), in.nextLong());

@@ -1,4 +1,5 @@
 package io.cutwatch.checker.match.cycles;
+import java.util.Arrays;
 
 import static io.cutwatch.checker.scratch.Scratch.NULL;
 
@@ -22,6 +23,9 @@ abstract sealed class RingFinder permits LastingRings, RememberedRings {
 
   private static final int SWEEP_EFFORT = 20;
 
+/** The vertices of so many arcs are fetched from memory together. */
+private static final int BATCH = 64;
+
   final WatchContext watch;
   final RunIndex run;
   final Term term;
@@ -38,7 +42,7 @@ abstract sealed class RingFinder permits LastingRings, RememberedRings {
     term = condition.terms().get(0);
     takesEveryArc = Rings.takesEveryArc(condition);
     arcs = new Arcs(watch.shard(), arcWords);
-    lists = new ArcLists(arcs, watch.shard().effort());
+    lists = new ArcLists(watch.shard(), arcs);
     horizon = new Horizon(watch);
   }
 
@@ -57,28 +61,49 @@ abstract sealed class RingFinder permits LastingRings, RememberedRings {
   /** Every process must have been seen after this time, before an arc with this start is swept. */
   abstract long dueMicros(long startWall);
 
-  /** The sweep has come to this arc. Returns the ring to report, if any. */
-  abstract long[] sweep(long arc);
+  /** The sweep has come to this arc, whose ends have these names. Returns the ring to report, if any. */
+  abstract long[] sweep(long arc, Key[] names);
+
+abstract Graph graph();
 
   /**
-   * As {@link #sweep(long)}, up to the next ring. All changes that were read must have been taken.
+   * As {@link #sweep(long, Key[])}, up to the next ring. All changes that were read must have been taken.
    */
   long[] sweep() {
     long[] ring = NO_RING;
-    if (!isDue(lists.leastWall())) {
-      return ring;
-    }
-    Effort effort = watch.shard().effort();
-    try (ArcLists.Merge merge = lists.merge()) {
-      for (Rank next = merge.peek(); next != null && isDue(next.wall()); next = merge.peek()) {
-        effort.spend(SWEEP_EFFORT);
-        ring = sweep(merge.take());
-        if (ring.length > 0 || mustPause() || effort.exhausted()) {
-          break;
-        }
+    if (isDue(lists.leastWall())) {
+      try (ArcLists.Merge merge = lists.merge()) {
+        do {
+          ring = sweepBatch(merge);
+        } while (goesOn(ring) && !watch.shard().effort().exhausted() && isDue(merge.nextWall()));
       }
     }
     return ring;
+  }
+
+  private long[] sweepBatch(ArcLists.Merge merge) {
+    long[] batch = new long[run.thresholds().cap(BATCH)];
+    int count = 0;
+    while (count < batch.length && isDue(merge.nextWall())) {
+      batch[count++] = merge.take();
+    }
+    Key[][] names = new Key[count][];
+    Arrays.setAll(names, i -> arcs.key(batch[i]).parts());
+    graph().prefetch(names);
+    long[] ring = NO_RING;
+    int swept = 0;
+    for (; swept < count && goesOn(ring); swept++) {
+      ring = sweep(batch[swept], names[swept]);
+    }
+    while (count > swept) {
+      merge.putBack(batch[--count]);
+    }
+    watch.shard().effort().spend((long) SWEEP_EFFORT * swept);
+    return ring;
+  }
+
+  private boolean goesOn(long[] ring) {
+    return ring.length == 0 && !mustPause();
   }
 
   /** Whether the last arc has left something to do before the sweep goes on. */
