@@ -114,7 +114,7 @@ public record CutEntry(
         hold);
   }
 
-  public boolean isArc() {
+  public boolean inRing() {
     return hold != null && hold.arc != null;
   }
 

@@ -70,7 +70,7 @@ public final class Rings {
   /** In the ring's order, so the last one closed it. Any other detection has none. */
   public static List<CutEntry> arcsOf(Detection detection) {
     return detection.cut().stream()
-        .filter(CutEntry::isArc)
+        .filter(CutEntry::inRing)
         .sorted(Comparator.comparing(arc -> requireNonNull(requireNonNull(arc.hold()).arc())))
         .toList();
   }

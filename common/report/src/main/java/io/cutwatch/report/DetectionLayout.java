@@ -52,7 +52,7 @@ final class DetectionLayout {
             + (nameTheWatch ? " of " + detection.watch() : "")
             + (bindings.isEmpty() ? "" : ": " + bindings));
     intervals(detection);
-    boolean isRing = detection.cut().stream().anyMatch(CutEntry::isArc);
+    boolean isRing = detection.cut().stream().anyMatch(CutEntry::inRing);
     if (isRing) {
       page.sentence(ring(detection));
     }
@@ -120,7 +120,7 @@ final class DetectionLayout {
   private static String number(CutEntry entry) {
     String number = (entry.intervalIsBound() ? "at least " : "") + entry.interval();
     CutEntry.Hold hold = entry.hold();
-    if (hold != null && entry.isArc()) {
+    if (hold != null && entry.inRing()) {
       return hold.flag() + (hold.endless() ? "" : ", arc " + number);
     }
     return hold == null ? number : "hold " + number + " of " + hold.flag();

@@ -51,7 +51,7 @@ public final class DetectionCodec {
     int exits = Boolean.TRUE.equals(detection.exitsCounted()) ? EXITS_COUNTED : 0;
     int values = detection.cut().stream().allMatch(entry -> entry.values().isEmpty()) ? 0 : VALUES;
     int holds = detection.cut().stream().allMatch(entry -> entry.hold() == null) ? 0 : HOLDS;
-    int arcs = detection.cut().stream().anyMatch(CutEntry::isArc) ? ARCS : 0;
+    int arcs = detection.cut().stream().anyMatch(CutEntry::inRing) ? ARCS : 0;
     out.number(
         arcs
             + holds

@@ -70,7 +70,7 @@ final class HoldState extends PartState {
         FlagId flag = flagOf(entry);
         boolean overAllKeys = term.key() instanceof Glob;
         if (term.appliesTo(entry.processName())
-            && !entry.isArc()
+            && !entry.inRing()
             && term.isTwice() == entry.neverEnds()
             && term.flag().equals(flag.name())
             && (overAllKeys

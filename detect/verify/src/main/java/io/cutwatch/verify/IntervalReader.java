@@ -84,7 +84,7 @@ final class IntervalReader {
   }
 
   private Followed follow(HoldState.Claim hold) {
-    PartState state = hold.entry().isArc() ? new ArcState(hold) : new HoldState(hold);
+    PartState state = hold.entry().inRing() ? new ArcState(hold) : new HoldState(hold);
     Followed followed = new Followed(state, new ArrayList<>());
     if (hold.overAllKeys()) {
       overAllKeys.computeIfAbsent(hold.flag().name(), name -> new ArrayList<>()).add(followed);

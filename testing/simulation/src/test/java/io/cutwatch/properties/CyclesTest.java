@@ -24,12 +24,14 @@ import io.cutwatch.properties.Faults.Fault;
 import io.cutwatch.properties.TrimmingHost.Trimming;
 import io.cutwatch.verify.Verification;
 import io.cutwatch.verify.Verification.Outcome;
+import io.cutwatch.verify.Verifier;
 import io.cutwatch.watch.Rings;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
@@ -142,14 +144,55 @@ class CyclesTest {
           assertThat(gaps).as("gaps of %s", watch).allMatch(this::isOfTheRun);
         }
       }
-      if (!found.isEmpty()) {
-        explain(hosts.get(0), found.get(0));
+      for (RingWatch watch : watches) {
+        own(watch).stream()
+            .limit(1)
+            .forEach(
+                first -> {
+                  explain(hosts.get(0), watch, first);
+                  refuteForgeries(watch, first);
+                });
       }
     }
 
-    private void explain(Host host, Detection detection) {
-      RingWatch watch =
-          watches.stream().filter(each -> each.name().equals(detection.watch())).findAny().get();
+    private void refuteForgeries(RingWatch watch, Detection real) {
+      List<CutEntry> cut = real.cut();
+      Detection lacksAnArc =
+          new Detection(
+              real.watch(),
+              real.instance(),
+              real.bindings(),
+              cut.subList(1, cut.size()),
+              null,
+              null,
+              List.of());
+      Detection isBoundWrongly =
+          new Detection(
+              real.watch(),
+              real.instance(),
+              Map.of("from", "x", "to", "y"),
+              cut,
+              null,
+              null,
+              List.of());
+      String condition = watch.spec().condition();
+      Verifier verifier = Runs.verifier(recording);
+      Stream<Verification> ofOtherWatches =
+          Stream.of(
+                  condition.replace("@", "@other"),
+                  condition.replace("waits", "other"),
+                  "CYCLE waits[$from,$to]@* FOR 1h",
+                  "TWICE waits[$from,$to]@*")
+              .map(other -> verifier.verify(new WatchSpec(watch.name(), other, null), real));
+      Stream<Verification> ofOtherCuts =
+          Stream.of(lacksAnArc, isBoundWrongly)
+              .map(forged -> verifier.verify(watch.spec(), forged));
+      assertThat(Stream.concat(ofOtherWatches, ofOtherCuts).map(Verification::outcome))
+          .as("forgeries of %s", real)
+          .containsOnly(Outcome.REFUTED);
+    }
+
+    private void explain(Host host, RingWatch watch, Detection detection) {
       Detection latest =
           host.inquire(checker -> checker.explain(detection, watch.spec().condition(), List.of()))
               .detection();

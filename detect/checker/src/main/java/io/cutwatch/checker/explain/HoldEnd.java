@@ -19,7 +19,7 @@ record HoldEnd(int flag, Key key, long number) {
     }
     var start = new EventCursor(process, entry.from() - 1);
     return start.hasNext() && start.position() == entry.from() && start.raises()
-        ? new HoldEnd(start.flag(), start.key(), entry.isArc() ? OF_AN_ARC : start.value())
+        ? new HoldEnd(start.flag(), start.key(), entry.inRing() ? OF_AN_ARC : start.value())
         : null;
   }
 

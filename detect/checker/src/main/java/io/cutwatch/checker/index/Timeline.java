@@ -320,6 +320,11 @@ public final class Timeline extends IndexedRecords {
     return isWholeAsListed() ? Clocks.FOREVER - 1 : lastSeenDownWall();
   }
 
+  /** Alive, or down. */
+  public long lastSeenWall() {
+    return ended ? lastSeenDownWall() : lastAliveWall();
+  }
+
   /** For one that {@link #hasEnded}. */
   public long lastSeenDownWall() {
     return Math.max(deadBy, readProgress().lastSighting());

@@ -1,6 +1,4 @@
 package io.cutwatch.checker.match.cycles;
-import io.cutwatch.checker.index.RunIndex;
-import io.cutwatch.checker.match.elimination.Shard;
 
 import static io.cutwatch.checker.match.cycles.Arcs.EARLIER;
 import static io.cutwatch.checker.match.cycles.Arcs.LATER;
@@ -8,17 +6,17 @@ import static io.cutwatch.checker.scratch.Scratch.NULL;
 
 import io.cutwatch.checker.index.Effort;
 import io.cutwatch.checker.index.RadixSort;
+import io.cutwatch.checker.index.RunIndex;
+import io.cutwatch.checker.match.elimination.Shard;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
 import java.util.Arrays;
-import java.util.PriorityQueue;
 import org.agrona.collections.LongArrayList;
-import org.jspecify.annotations.Nullable;
 
 /** Each process's arcs in the order of their starts, and how far the sweep has taken them. */
 final class ArcLists {
   private final RunIndex run;
-private final Arcs arcs;
+  private final Arcs arcs;
   private final Effort effort;
 
   // By timeline.
@@ -28,7 +26,10 @@ private final Arcs arcs;
   /** No arc that is left to sweep starts before this. */
   private long leastWall = Long.MAX_VALUE;
 
-  ArcLists(Shard shard, Arcs arcs) { run = shard.run(); effort = shard.effort(); this.arcs = arcs;
+  ArcLists(Shard shard, Arcs arcs) {
+    run = shard.run();
+    effort = shard.effort();
+    this.arcs = arcs;
   }
 
   void append(int timeline, long arc) {

@@ -38,10 +38,10 @@ final class Condensation {
   private static final int FEW_ARCS = 4;
 
   final Graph graph;
-private final Scratch scratch;
+  private final Scratch scratch;
   private final Effort effort;
   private final Arcs arcs;
-  
+
   private final VertexOrder order;
 
   /** The arcs that came when both their ends had many. */

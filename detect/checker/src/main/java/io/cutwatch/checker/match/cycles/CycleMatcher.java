@@ -14,6 +14,7 @@ import io.cutwatch.checker.match.elimination.Share;
 import io.cutwatch.checker.match.elimination.WatchContext;
 import io.cutwatch.checker.match.keys.Balance;
 import io.cutwatch.checker.match.pattern.Pattern;
+import io.cutwatch.checker.match.retention.DormantMatcher;
 import io.cutwatch.checker.match.retention.TrimBounds;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
@@ -114,6 +115,13 @@ public final class CycleMatcher implements Matcher {
   public boolean need(TrimBounds bounds) {
     changes.poll();
     return isPrepared && changes.isDrained() && report.isDone() && finder.need(bounds);
+  }
+
+  @Override
+  public @Nullable DormantMatcher dormant() {
+    return maySleep() && finder.horizon.seenMicros() > watch.origin().latestStart()
+        ? new DormantMatcher(watch, pattern)
+        : null;
   }
 
   @Override

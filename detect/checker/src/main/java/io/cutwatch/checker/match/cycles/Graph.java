@@ -1,5 +1,4 @@
 package io.cutwatch.checker.match.cycles;
-import io.cutwatch.checker.scratch.Prefetch;
 
 import static io.cutwatch.checker.match.cycles.Arcs.ENDS;
 import static io.cutwatch.checker.match.cycles.Arcs.NEXT_AT_END;
@@ -10,6 +9,7 @@ import io.cutwatch.checker.index.KeyPrint;
 import io.cutwatch.checker.scratch.FreeLists;
 import io.cutwatch.checker.scratch.HashIndex;
 import io.cutwatch.checker.scratch.Loader;
+import io.cutwatch.checker.scratch.Prefetch;
 import io.cutwatch.checker.scratch.Saver;
 import io.cutwatch.checker.scratch.Scratch;
 
@@ -34,13 +34,14 @@ final class Graph {
   private final HashIndex byPrint;
   private final FreeLists memory;
   private final Prefetch prefetch;
-private final int vertexWords;
+  private final int vertexWords;
 
   Graph(Scratch scratch, Arcs arcs, int vertexWords) {
     this.scratch = scratch;
     this.arcs = arcs;
     this.vertexWords = vertexWords;
-    byPrint = new HashIndex(scratch); prefetch = new Prefetch(scratch);
+    byPrint = new HashIndex(scratch);
+    prefetch = new Prefetch(scratch);
     memory = new FreeLists(scratch, Scratch.Arena.GROUPS);
   }
 
@@ -48,11 +49,17 @@ private final int vertexWords;
     return 1 - direction;
   }
 
-  void prefetch(Key[][] pairs) { prefetch.clear();
-for (Key[] pair : pairs) { prefetch.add(KeyPrint.high(pair[0])); prefetch.add(KeyPrint.high(pair[1])); }
-prefetch.lookUpIn(byPrint); prefetch.load(vertexWords); }
+  void prefetch(Key[][] pairs) {
+    prefetch.clear();
+    for (Key[] pair : pairs) {
+      prefetch.add(KeyPrint.high(pair[0]));
+      prefetch.add(KeyPrint.high(pair[1]));
+    }
+    prefetch.lookUpIn(byPrint);
+    prefetch.load(vertexWords);
+  }
 
-/** NULL if it has none of that name. */
+  /** NULL if it has none of that name. */
   long find(Key name) {
     long low = KeyPrint.low(name);
     return byPrint.find(KeyPrint.high(name), vertex -> scratch.get(vertex + PRINT_LOW) == low);

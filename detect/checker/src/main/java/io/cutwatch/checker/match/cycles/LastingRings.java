@@ -1,11 +1,10 @@
 package io.cutwatch.checker.match.cycles;
-import io.cutwatch.checker.index.Key;
-import org.agrona.collections.LongArrayList;
 
 import static io.cutwatch.checker.match.cycles.Graph.BACKWARD;
 import static io.cutwatch.checker.match.cycles.Graph.FORWARD;
 import static io.cutwatch.checker.scratch.Scratch.NULL;
 
+import io.cutwatch.checker.index.Key;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.match.changes.Change;
 import io.cutwatch.checker.match.elimination.WatchContext;
@@ -21,6 +20,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.LongStream;
+import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -115,7 +115,8 @@ final class LastingRings extends RingFinder {
       hurriedFrom = NEVER;
     }
     if (rewindTo != NEVER && !isRefuted()) {
-      lists.rewind(rewindTo); live.enterAll();
+      lists.rewind(rewindTo);
+      live.enterAll();
       rewindTo = NEVER;
       place = null;
       knot = Set.of();
@@ -158,11 +159,15 @@ final class LastingRings extends RingFinder {
   }
 
   @Override
-  Graph graph() { return live.graph; }
+  Graph graph() {
+    return live.graph;
+  }
 
-@Override long[] sweep(long arc, Key[] names) {
+  @Override
+  long[] sweep(long arc, Key[] names) {
     Rank rank = arcs.rank(arc);
-    live.leaveGraphIfEndedBefore(lasting.least(rank.wall(), Distance.APART)); live.enterGraph(arc, names);
+    live.leaveGraphIfEndedBefore(lasting.least(rank.wall(), Distance.APART));
+    live.enterGraph(arc, names);
     if (hurriedFrom == NEVER && dueMicros(rank.wall()) >= horizon.seenMicros()) {
       hurriedFrom = rank.wall();
       hurriedVersion = run.version();
@@ -213,13 +218,20 @@ final class LastingRings extends RingFinder {
   }
 
   /** An arc that is too old for any later closer as well is added to the stale ones. */
-private boolean mayLastFor(long closer, long arc, LongArrayList stale) {
-long start = arcs.wall(closer); long most = live.mostWall(arc);
-if (!arcs.precedes(arc, closer)) { return false; }
-if (most < lasting.least(start, Distance.APART)) { stale.addLong(arc); }
-return most >= lasting.least(start, distance(arc, closer)) && most >= lasting.leastForSince(Distance.APART); }
+  private boolean mayLastFor(long closer, long arc, LongArrayList stale) {
+    long start = arcs.wall(closer);
+    long most = live.mostWall(arc);
+    if (!arcs.precedes(arc, closer)) {
+      return false;
+    }
+    if (most < lasting.least(start, Distance.APART)) {
+      stale.addLong(arc);
+    }
+    return most >= lasting.least(start, distance(arc, closer))
+        && most >= lasting.leastForSince(Distance.APART);
+  }
 
-private Distance distance(long arc, long other) {
+  private Distance distance(long arc, long other) {
     return arcs.process(arc).distanceTo(arcs.process(other));
   }
 
@@ -264,15 +276,11 @@ private Distance distance(long arc, long other) {
   private long leastOpenWall() {
     long latestSeen =
         horizon.processes().stream()
-            .mapToLong(LastingRings::lastSeen)
+            .mapToLong(Timeline::lastSeenWall)
             .reduce(-Clocks.FOREVER, Math::max);
     return LongStream.of(lists.leastWall(), rewindTo, hurriedFrom, horizon.seenMicros(), latestSeen)
         .min()
         .orElseThrow();
-  }
-
-  private static long lastSeen(Timeline process) {
-    return process.hasEnded() ? process.lastSeenDownWall() : process.lastAliveWall();
   }
 
   /** Returns false if something from before {@link #keptFrom} is still open. */
@@ -298,10 +306,7 @@ private Distance distance(long arc, long other) {
                 arcs.process(arc),
                 live.endTime(arc) - 1,
                 () -> "a long arc waits for every process to be seen"));
-    for (Timeline process : horizon.processes()) {
-      bounds.noteSwept(
-          process, Math.max(sweptInBase(process), Math.min(keptFrom, lastSeen(process))));
-    }
+    bounds.noteSwept(keptFrom);
     return true;
   }
 

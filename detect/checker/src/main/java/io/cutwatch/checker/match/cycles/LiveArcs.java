@@ -14,7 +14,9 @@ import io.cutwatch.checker.scratch.Scratch;
 import java.util.function.LongConsumer;
 
 /**
- * The arcs under FOR that may yet be in a ring. Nearly all fall too soon, and are forgotten at once. The others are in a graph from their sweep until they are too old for a ring, and are then kept a little longer in case the sweep goes back.
+ * The arcs under FOR that may yet be in a ring. Nearly all fall too soon, and are forgotten at
+ * once. The others are in a graph from their sweep until they are too old for a ring, and are then
+ * kept a little longer in case the sweep goes back.
  */
 final class LiveArcs {
   /** The time of its ending event, or {@link #OPEN}. */
@@ -41,8 +43,8 @@ final class LiveArcs {
   private long firstEnded = NULL;
   private long lastEnded = NULL;
 
-/** Those before this one have left the graph. */
-private long firstInGraph = NULL;
+  /** Those before this one have left the graph. */
+  private long firstInGraph = NULL;
 
   LiveArcs(Scratch scratch, Arcs arcs, ArcLists lists, Lasting lasting) {
     this.arcs = arcs;
@@ -103,7 +105,8 @@ private long firstInGraph = NULL;
     } else {
       arcs.set(lastEnded, NEXT_ENDED, arc);
     }
-    lastEnded = arc; firstInGraph = firstInGraph == NULL ? arc : firstInGraph;
+    lastEnded = arc;
+    firstInGraph = firstInGraph == NULL ? arc : firstInGraph;
   }
 
   long endTime(long arc) {
@@ -126,24 +129,42 @@ private long firstInGraph = NULL;
         : process.lastAliveWall();
   }
 
-  void enterGraph(long arc, Key[] names) { if (!graph.has(arc)) {
+  void enterGraph(long arc, Key[] names) {
+    if (!graph.has(arc)) {
       attach(arc, FORWARD, names[0]);
       attach(arc, BACKWARD, names[1]);
     }
   }
 
-  void leaveGraph(long arc) { if (graph.has(arc)) { Key[] names = arcs.key(arc).parts(); detach(arc, FORWARD, names[0]); detach(arc, BACKWARD, names[1]); graph.setEnd(arc, FORWARD, NULL); } }
+  void leaveGraph(long arc) {
+    if (graph.has(arc)) {
+      Key[] names = arcs.key(arc).parts();
+      detach(arc, FORWARD, names[0]);
+      detach(arc, BACKWARD, names[1]);
+      graph.setEnd(arc, FORWARD, NULL);
+    }
+  }
 
-/** Takes out arcs that had surely ended before this time, though perhaps not all. */
-void leaveGraphIfEndedBefore(long wall) {
-for (; firstInGraph != NULL && arcs.get(firstInGraph, MOST_WALL) < wall; firstInGraph = arcs.get(firstInGraph, NEXT_ENDED)) { leaveGraph(firstInGraph); } }
+  /** Takes out arcs that had surely ended before this time, though perhaps not all. */
+  void leaveGraphIfEndedBefore(long wall) {
+    for (;
+        firstInGraph != NULL && arcs.get(firstInGraph, MOST_WALL) < wall;
+        firstInGraph = arcs.get(firstInGraph, NEXT_ENDED)) {
+      leaveGraph(firstInGraph);
+    }
+  }
 
-/** For a sweep that goes back. A search passes over the arcs that are yet to be swept. */
-void enterAll() { firstInGraph = firstEnded;
-for (int timeline = 0; timeline < lists.timelines(); timeline++) {
-for (long arc = lists.last(timeline); arc != NULL; arc = arcs.get(arc, Arcs.EARLIER)) { enterGraph(arc, arcs.key(arc).parts()); } } }
+  /** For a sweep that goes back. A search passes over the arcs that are yet to be swept. */
+  void enterAll() {
+    firstInGraph = firstEnded;
+    for (int timeline = 0; timeline < lists.timelines(); timeline++) {
+      for (long arc = lists.last(timeline); arc != NULL; arc = arcs.get(arc, Arcs.EARLIER)) {
+        enterGraph(arc, arcs.key(arc).parts());
+      }
+    }
+  }
 
-private void attach(long arc, int direction, Key name) {
+  private void attach(long arc, int direction, Key name) {
     long vertex = graph.find(name);
     graph.attach(arc, direction, vertex == NULL ? graph.add(name) : vertex);
     setBefore(arc, direction, NULL);
@@ -173,7 +194,9 @@ private void attach(long arc, int direction, Key name) {
   void forgetEndedBefore(long wall) {
     while (firstEnded != NULL && arcs.get(firstEnded, MOST_WALL) < wall) {
       long arc = firstEnded;
-      firstEnded = arcs.get(arc, NEXT_ENDED); firstInGraph = firstInGraph == arc ? firstEnded : firstInGraph; leaveGraph(arc);
+      firstEnded = arcs.get(arc, NEXT_ENDED);
+      firstInGraph = firstInGraph == arc ? firstEnded : firstInGraph;
+      leaveGraph(arc);
       lists.remove(arcs.timeline(arc), arc);
       arcs.free(arc);
     }
@@ -192,7 +215,8 @@ private void attach(long arc, int direction, Key name) {
 
   void load(Loader in) {
     firstEnded = in.nextLong();
-    lastEnded = in.nextLong(); firstInGraph = in.nextLong();
+    lastEnded = in.nextLong();
+    firstInGraph = in.nextLong();
     graph.load(in);
     open.load(in);
   }

@@ -1,4 +1,5 @@
 package io.cutwatch.checker.match.cycles;
+
 import io.cutwatch.checker.index.RunIndex;
 
 /** A heap of processes, with the one on top whose next arc has the least {@link Rank}. */
@@ -40,12 +41,17 @@ final class RankedProcesses {
     replaceTop(timelines[size], walls[size], times[size]);
   }
 
-  /** A process's next arc mostly belongs near the bottom, so the hole goes all the way down first. */
+  /**
+   * A process's next arc mostly belongs near the bottom, so the hole goes all the way down first.
+   */
   void replaceTop(int timeline, long wall, long time) {
     int hole = 0;
     for (int child = 1; child < size; child = 2 * hole + 1) {
       int right = Math.min(child + 1, size - 1);
-      child = right > child && precedes(timelines[right], walls[right], times[right], child) ? right : child;
+      child =
+          right > child && precedes(timelines[right], walls[right], times[right], child)
+              ? right
+              : child;
       put(hole, timelines[child], walls[child], times[child]);
       hole = child;
     }

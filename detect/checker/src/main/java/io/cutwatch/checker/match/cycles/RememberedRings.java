@@ -1,5 +1,4 @@
 package io.cutwatch.checker.match.cycles;
-import io.cutwatch.probe.Hold;
 
 import io.cutwatch.checker.base.TrimmedHolds;
 import io.cutwatch.checker.index.Effort;
@@ -83,7 +82,7 @@ final class RememberedRings extends RingFinder {
     if (change.raises()
         && !change.hasValue()
         && change.time() > trimmedThrough.get(change.timeline())
-        && !change.process().breaks().isInGap(change.time())) {
+        && !(run.hasHoles() && change.process().breaks().isInGap(change.time()))) {
       add(change.timeline(), change.time(), change.wall(), change.position(), change.key());
     }
   }
@@ -100,9 +99,12 @@ final class RememberedRings extends RingFinder {
   }
 
   @Override
-  Graph graph() { return components.graph; }
+  Graph graph() {
+    return components.graph;
+  }
 
-@Override long[] sweep(long arc, Key[] names) {
+  @Override
+  long[] sweep(long arc, Key[] names) {
     lists.remove(arcs.timeline(arc), arc);
     return components.add(arc, names);
   }

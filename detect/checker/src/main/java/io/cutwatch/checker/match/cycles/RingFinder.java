@@ -1,9 +1,7 @@
 package io.cutwatch.checker.match.cycles;
-import java.util.Arrays;
 
 import static io.cutwatch.checker.scratch.Scratch.NULL;
 
-import io.cutwatch.checker.index.Effort;
 import io.cutwatch.checker.index.Key;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
@@ -16,6 +14,7 @@ import io.cutwatch.checker.scratch.Saver;
 import io.cutwatch.watch.Condition;
 import io.cutwatch.watch.Rings;
 import io.cutwatch.watch.Term;
+import java.util.Arrays;
 
 /** Makes arcs of a flag's changes, and sweeps through them for the rings that they close. */
 abstract sealed class RingFinder permits LastingRings, RememberedRings {
@@ -23,8 +22,8 @@ abstract sealed class RingFinder permits LastingRings, RememberedRings {
 
   private static final int SWEEP_EFFORT = 20;
 
-/** The vertices of so many arcs are fetched from memory together. */
-private static final int BATCH = 64;
+  /** The vertices of so many arcs are fetched from memory together. */
+  private static final int BATCH = 64;
 
   final WatchContext watch;
   final RunIndex run;
@@ -61,13 +60,17 @@ private static final int BATCH = 64;
   /** Every process must have been seen after this time, before an arc with this start is swept. */
   abstract long dueMicros(long startWall);
 
-  /** The sweep has come to this arc, whose ends have these names. Returns the ring to report, if any. */
+  /**
+   * The sweep has come to this arc, whose ends have these names. Returns the ring to report, if
+   * any.
+   */
   abstract long[] sweep(long arc, Key[] names);
 
-abstract Graph graph();
+  abstract Graph graph();
 
   /**
-   * As {@link #sweep(long, Key[])}, up to the next ring. All changes that were read must have been taken.
+   * As {@link #sweep(long, Key[])}, up to the next ring. All changes that were read must have been
+   * taken.
    */
   long[] sweep() {
     long[] ring = NO_RING;

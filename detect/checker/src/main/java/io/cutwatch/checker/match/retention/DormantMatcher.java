@@ -78,7 +78,9 @@ public final class DormantMatcher implements Matcher {
 
   @Override
   public boolean need(TrimBounds bounds) {
-    if (!isWoken()) {
+    if (!isWoken() && watch.origin().condition().hasCycle()) {
+      bounds.noteSwept(watch.origin().latestStart() + 1);
+    } else if (!woken) {
       bounds.searchLater(
           pattern.atoms(), Timeline::known, seen -> new CommonPast(watch, pattern, seen, bounds));
     }

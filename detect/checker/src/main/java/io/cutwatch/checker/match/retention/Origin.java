@@ -17,6 +17,7 @@ import io.cutwatch.checker.match.pattern.Instance;
 import io.cutwatch.checker.match.pattern.Literal;
 import io.cutwatch.checker.match.results.Proof;
 import io.cutwatch.model.Arming;
+import io.cutwatch.model.Clocks;
 import io.cutwatch.model.Clocks.Distance;
 import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.Detection;
@@ -146,6 +147,12 @@ public final class Origin {
   /** Whether the arming had ended before this wall time, whichever host's clock it is from. */
   public boolean endedBefore(long wallMicros) {
     return arming.endedBefore(wallMicros, run.clocks());
+  }
+
+  /** The last time, on any host's clock, at which an interval of the arming may start. */
+  public long latestStart() {
+    Long until = arming.untilMicros();
+    return until == null ? Clocks.FOREVER : run.clocks().latest(until, 0, Distance.APART);
   }
 
   public boolean mayHaveEndedBefore(long wallMicros) {

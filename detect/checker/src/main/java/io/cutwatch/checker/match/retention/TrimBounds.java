@@ -226,13 +226,17 @@ public final class TrimBounds {
     return low;
   }
 
-  /** For CYCLE under FOR: the process's arcs that start before this wall time have been decided. */
-  public void noteSwept(
-      Timeline process,
-      long wall) { // A base stores no negative time, and has swept nothing of a history that it
-    // leaves out.
-    if (wall > 0) {
-      swept.put(process.history(), wall);
+  /**
+   * For CYCLE: all arcs that start before this wall time were decided, as far as they were seen.
+   */
+  public void noteSwept(long wall) {
+    for (Timeline process : origin.participants().admitted()) {
+      long before = origin.swept().getOrDefault(process.history(), 0L);
+      long until = Math.max(before, Math.min(wall, process.lastSeenWall()));
+      // A base stores no negative time.
+      if (until > 0) {
+        swept.put(process.history(), until);
+      }
     }
   }
 
