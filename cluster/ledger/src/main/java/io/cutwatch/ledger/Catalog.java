@@ -59,6 +59,12 @@ final class Catalog {
     return run;
   }
 
+  /** Empty for a run that is gone, or has no retention. */
+  EndedHistories endedOf(String name) {
+    RunRecord run = runs.get(name);
+    return run == null || run.retention == null ? new EndedHistories() : run.retention.ended;
+  }
+
   Catalog withOnly(String name) {
     var single = new Catalog();
     single.runs.put(name, run(name));

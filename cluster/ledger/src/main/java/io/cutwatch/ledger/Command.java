@@ -66,6 +66,8 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Command.KeepEvidence.class),
   @JsonSubTypes.Type(Command.KeepAllEvidence.class),
   @JsonSubTypes.Type(Command.Trim.class),
+  @JsonSubTypes.Type(Command.AskToDiscard.class),
+  @JsonSubTypes.Type(Command.Discarded.class),
   @JsonSubTypes.Type(Command.PutMember.class),
   @JsonSubTypes.Type(Command.PutMembers.class),
   @JsonSubTypes.Type(Command.SetZone.class),
@@ -491,6 +493,8 @@ public sealed interface Command {
    * @param sources the earlier bases to whose bytes it refers. Logs of release 0.1.0 lack this
    * @param newest the base that must still be the newest. Logs up to release 0.4.0 lack this, and
    *     there a base must cover all of the run's watches
+   * @param forgotten the histories that it leaves out and its parent has. All must be {@link
+   *     Discarded}
    */
   record CommitBase(
       String run,
@@ -499,13 +503,22 @@ public sealed interface Command {
       long lastWatchId,
       long nowMicros,
       @JsonSetter(nulls = Nulls.AS_EMPTY) List<Long> sources,
-      @Nullable Long newest)
+      @Nullable Long newest,
+      @JsonSetter(nulls = Nulls.AS_EMPTY) List<Long> forgotten)
       implements OfRetention {
     public CommitBase(
         String run, long draft, long parent, long lastWatchId, long nowMicros, List<Long> sources) {
-      this(run, draft, parent, lastWatchId, nowMicros, sources, null);
+      this(run, draft, parent, lastWatchId, nowMicros, sources, null, List.of());
     }
   }
+
+  /** Begins a round of the run's {@code Clearance}, for these packed lengths of whole histories. */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  record AskToDiscard(String run, byte[] lengths) implements OfRetention {}
+
+  /** As {@code HostRequest.Discarded}. */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  record Discarded(String run, byte[] lengths) implements Repeatable {}
 
   /** Stores a detection's encoded {@link Evidence}, unless it has some. */
   @SuppressWarnings("ArrayRecordComponent") // Never compared.

@@ -46,6 +46,8 @@ public final class DataPath {
           r.unchecked(),
           HistoryLength.pack(r.lengths()),
           r.complete());
+    } else if (request instanceof HostRequest.Discarded r) {
+      return new Command.Discarded(r.run(), HistoryLength.pack(r.lengths()));
     } else if (request instanceof HostRequest.DoubtList r) {
       return new Command.DoubtList(
           r.run(), r.host().name(), r.host().spool(), r.cause(), r.unlessListed());
@@ -85,7 +87,8 @@ public final class DataPath {
               run.facts().clocks().toleranceMicros(),
               run.rollCall().number(),
               run.project(),
-              run.delayBudgetMillis()));
+              run.delayBudgetMillis(),
+              ledger.clearance(run.name())));
     }
     for (String run : ledger.deletedRuns()) {
       runs.add(new ClusterView.Run(run, RunState.DELETED, List.of()));

@@ -4,6 +4,7 @@ import io.cutwatch.model.Act;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.model.RunEnding;
 import io.cutwatch.model.WatchSpec;
+import io.cutwatch.wire.Clearance;
 import io.cutwatch.wire.HistoryLength;
 import io.cutwatch.wire.HostId;
 import java.io.IOException;
@@ -204,9 +205,12 @@ public final class LedgerState implements LedgerView {
       catalog.report(report);
     } else if (command instanceof Command.Verified word) {
       catalog.handover.verified(word);
+
     } else if (command instanceof Command.OfRetention change) {
       catalog.run(change.run()).changeRetention(change, bases);
-      if (command instanceof Command.CommitBase || command instanceof Command.Trim) {
+      if (command instanceof Command.CommitBase
+          || command instanceof Command.Trim
+          || command instanceof Command.AskToDiscard) {
         news.add(listener -> listener.runChanged(change.run()));
       }
     } else if (!(command instanceof Command.Done)) {
@@ -259,6 +263,9 @@ public final class LedgerState implements LedgerView {
     } else if (command instanceof Command.ReportClock report) {
       catalog.run(report.run()).reportClock(report);
       return report.run();
+    } else if (command instanceof Command.Discarded word) {
+      catalog.run(word.run()).discard(word);
+      return word.run();
     } else if (command instanceof Command.CallRoll call) {
       catalog.run(call.run()).callRoll(call.number(), call.afterMicros());
       return call.run();
@@ -547,6 +554,21 @@ public final class LedgerState implements LedgerView {
   public synchronized Map<Long, Long> confirmedLengths(String run) {
     RunRecord record = shown().runs.get(run);
     return record == null ? Map.of() : record.lengths.select(record, history -> true);
+  }
+
+  @Override
+  public synchronized Clearance clearance(String run) {
+    return shown().endedOf(run).clearance();
+  }
+
+  @Override
+  public synchronized Map<Long, Long> discardedHistories(String run) {
+    return Map.copyOf(shown().endedOf(run).discarded());
+  }
+
+  @Override
+  public synchronized ForgottenHistories forgotten(String run) {
+    return shown().endedOf(run).forgotten();
   }
 
   @Override

@@ -4,6 +4,7 @@ import io.cutwatch.model.Act;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.model.RunEnding;
 import io.cutwatch.model.WatchSpec;
+import io.cutwatch.wire.Clearance;
 import io.cutwatch.wire.HistoryLength;
 import io.cutwatch.wire.HostId;
 import java.util.List;
@@ -182,4 +183,13 @@ public interface LedgerView {
     }
     return low;
   }
+
+  Clearance clearance(String run);
+
+  /**
+   * The lengths of the ended histories whose hosts have discarded them, until they are forgotten.
+   */
+  Map<Long, Long> discardedHistories(String run);
+
+  ForgottenHistories forgotten(String run);
 }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.cutwatch.ledger.Retention.StoredBase;
 import io.cutwatch.model.BadInputException;
+import io.cutwatch.wire.HistoryLength;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -41,6 +42,9 @@ final class RetentionRecord {
 
   private long evidenceBytes;
 
+  /** Versions before 9 lack it. */
+  final EndedHistories ended = new EndedHistories();
+
   @JsonCreator
   private RetentionRecord(@JsonProperty("retainMillis") long retainMillis) {
     this.retainMillis = retainMillis;
@@ -67,6 +71,8 @@ final class RetentionRecord {
       put(piece, run.id, table);
     } else if (command instanceof Command.CommitBase commit) {
       commit(commit, now, run.id, table);
+    } else if (command instanceof Command.AskToDiscard ask) {
+      ended.ask(HistoryLength.unpack(ask.lengths()), run.listed());
     } else if (command instanceof Command.KeepEvidence keep) {
       keep(List.of(keep), now, run.id, table);
     } else if (command instanceof Command.KeepAllEvidence all) {
@@ -82,6 +88,7 @@ final class RetentionRecord {
           number > 0 && bases.stream().anyMatch(base -> base.number() == number),
           "there is no such base");
       drop(bases.stream().filter(base -> base.number() < number).toList(), run.id, table);
+      run.forget(ended.trimmedTo(number, run.listed()));
     }
   }
 
@@ -127,6 +134,8 @@ final class RetentionRecord {
                 : newest == before.newest().number()),
         "the watches or bases have changed meanwhile");
     require(drafts.keySet().containsAll(commit.sources()), "it refers to bytes that are not kept");
+    require(ended.mayLeaveOut(commit.forgotten()), "it forgets a history that may go on");
+    ended.baseMade(base.number(), commit.parent(), commit.forgotten());
     sources.put(base.number(), commit.sources());
     if (before.hasLatecomer(watches, commit.lastWatchId())) {
       drop(before.bases().subList(1, bases.size()), run, table);

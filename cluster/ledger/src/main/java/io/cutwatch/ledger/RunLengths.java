@@ -28,7 +28,13 @@ final class RunLengths {
 
   /** Whether recording this would change anything. */
   boolean isNews(HistoryLength length, RunRecord run) {
-    return counted(length, run) > recorded.getOrDefault(length.history(), 0L);
+    return counted(length, run) > recorded.getOrDefault(length.history(), 0L)
+        && !run.isForgotten(length.history());
+  }
+
+  void forget(List<Long> histories) {
+    histories.forEach(recorded::remove);
+    histories.forEach(undelivered::remove);
   }
 
   /** Returns whether a lost history has grown. */
@@ -61,13 +67,13 @@ final class RunLengths {
   /**
    * Call before the run takes the list, since an earlier listing may be all that shows a length.
    */
-  void listed(Command.ListHistories list, RunRecord run) {
+  void listed(Command.ListHistories list, List<RunFacts.Listed> histories, RunRecord run) {
     Set<Long> open = Set.copyOf(list.undelivered());
     var lister = new HostId(list.host(), list.spool());
     // A dead shipper's list may be committed after its successor's, under an id that nobody has
     // now.
     boolean isAwaited = run.awaitedHosts().contains(lister);
-    for (RunFacts.Listed each : list.histories()) {
+    for (RunFacts.Listed each : histories) {
       RunFacts.Listed earlier = run.listed().get(each.history());
       // A repeat of an earlier list may be committed after the one that says it is delivered.
       if (earlier != null

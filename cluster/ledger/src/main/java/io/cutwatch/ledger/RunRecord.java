@@ -325,7 +325,34 @@ final class RunRecord {
 
   boolean isListed(Map.Entry<Long, Long> length) {
     Listed known = listed.get(length.getKey());
-    return known != null && known.length() >= length.getValue();
+    return known == null ? isForgotten(length.getKey()) : known.length() >= length.getValue();
+  }
+
+  boolean isForgotten(long history) {
+    return retention != null && retention.ended.forgotten().has(history);
+  }
+
+  void forget(List<Long> histories) {
+    if (!histories.isEmpty()) {
+      histories.forEach(listed::remove);
+      lengths.forget(histories);
+      factsChanged();
+    }
+  }
+
+  void discard(Command.Discarded word) {
+    if (retention != null) {
+      retention.ended.discard(HistoryLength.unpack(word.lengths()), listed);
+    }
+  }
+
+  /** Without the forgotten histories. A process that has drawn the id of one was never checked. */
+  private List<Listed> remembered(List<Listed> histories, ForgottenHistories forgotten) {
+    histories.stream()
+        .filter(forgotten::collidesWith)
+        .forEach(
+            each -> lose(new Loss(null, each.process(), "it drew the id of a forgotten process")));
+    return histories.stream().filter(each -> !forgotten.has(each.history())).toList();
   }
 
   Map<Long, Listed> listed() {
@@ -336,9 +363,14 @@ final class RunRecord {
     if (list.complete() && finishedMicros == null) {
       throw new BadInputException("run \"" + name + "\" is not finished");
     }
-    lengths.listed(list, this);
+    List<Listed> histories = list.histories();
+    if (retention != null) {
+      histories = remembered(histories, retention.ended.forgotten());
+      retention.ended.listedBy(list.host(), histories);
+    }
+    lengths.listed(list, histories, this);
     int changes = 0;
-    for (Listed history : list.histories()) {
+    for (Listed history : histories) {
       Listed known = listed.get(history.history());
       if (known == null
           || history.length() > known.length()

@@ -84,7 +84,9 @@ final class RunRoll {
         answers
             .computeIfAbsent(given.host(), name -> new TreeMap<>())
             .computeIfAbsent(given.spool(), spool -> new Answer());
-    lengths.forEach(each -> answer.lengths.merge(each.history(), each.confirmed(), Math::max));
+    lengths.stream()
+        .filter(each -> !run.isForgotten(each.history()))
+        .forEach(each -> answer.lengths.merge(each.history(), each.confirmed(), Math::max));
     if (!given.complete()) {
       return;
     }

@@ -119,10 +119,10 @@ class RetentionRulesTest {
     apply(new Command.PutBasePiece(RUN, 11, 0, new byte[1]));
     apply(new Command.AddWatches(RUN, List.of(new WatchSpec("late", "y@a", null))));
 
-    assertThat(apply(new Command.CommitBase(RUN, 11, 0, 1, 5, List.of(), 0L))).isEmpty();
+    assertThat(apply(new Command.CommitBase(RUN, 11, 0, 1, 5, List.of(), 0L, List.of()))).isEmpty();
 
     apply(new Command.PutBasePiece(RUN, 12, 0, new byte[1]));
-    assertThat(apply(new Command.CommitBase(RUN, 12, 0, 2, 5, List.of(), 0L)))
+    assertThat(apply(new Command.CommitBase(RUN, 12, 0, 2, 5, List.of(), 0L, List.of())))
         .as("overtaken")
         .isPresent();
     assertThat(apply(new Command.Trim(RUN, 1, 2L))).isPresent();

@@ -129,10 +129,9 @@ public final class LocalPeer implements Peer {
   }
 
   @Override
-  public @Nullable Survey survey(Job job, long base, long lastWatchId, long goneAfterMicros) {
+  public @Nullable Survey survey(Job job, SurveyTerms terms) {
     try {
-      return Threads.get(
-          snapshots.survey(job, base, lastWatchId, goneAfterMicros), Survey.PATIENCE.toNanos());
+      return Threads.get(snapshots.survey(job, terms), Survey.PATIENCE.toNanos());
     } catch (ExecutionException | CancellationException noAnswer) {
       return null;
     } catch (InterruptedException e) {

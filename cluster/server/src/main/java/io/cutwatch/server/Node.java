@@ -148,11 +148,10 @@ public final class Node implements AutoCloseable {
     var debugger =
         new LocalDebugger(
             new LocalDebugger.Parts(ledger, changes, peers, departures::await), UUID::randomUUID);
-    retainer =
-        resources.add(
-            new Retainer(
-                new Retainer.Parts(ledger, store, peers, plans, scheduler, background, debugger),
-                data.baseAges()));
+    var upkeep =
+        new Retainer.Parts(
+            ledger, store, peers, plans, scheduler, background, debugger, Retainer.Endings.USUAL);
+    retainer = resources.add(new Retainer(upkeep, data.baseAges()));
     handover = handoverAgents(scheduler, absentAfter);
     serveHttp(debugger, local);
     resources.add(changes);

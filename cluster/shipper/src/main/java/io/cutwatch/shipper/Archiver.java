@@ -23,22 +23,30 @@ final class Archiver {
   private int perTick;
   private boolean listing;
 
+  /** The last round of the run's {@link Clearance} for which it has listed all that had ended. */
+  private long sweptRound;
+
   Archiver(RunShipping run, int endedKept) {
     this.run = run;
     this.endedKept = endedKept;
   }
 
-  /** Has the ledger list a batch, if there are twice as many as it keeps. Call it now and then. */
-  void review() {
-    if (listing || !listed.isEmpty() || run.shipments().size() <= 2 * endedKept) {
+  /**
+   * Has the ledger list a batch, if there are twice as many as it keeps. In a new round of the
+   * clearance, it keeps none. Call it now and then.
+   */
+  void review(long round) {
+    int kept = round == sweptRound ? endedKept : 0;
+    if (listing || !listed.isEmpty() || run.shipments().size() <= 2 * kept) {
       return;
     }
     List<Shipment> ended = run.shipments().stream().filter(Shipment::isArchivable).toList();
-    if (ended.size() > 2 * endedKept) {
+    sweptRound = round;
+    if (ended.size() > 2 * kept) {
       List<Shipment> oldest =
           ended.stream()
               .sorted(Comparator.comparingLong(shipment -> shipment.aliveMicros))
-              .limit(ended.size() - endedKept)
+              .limit(ended.size() - kept)
               .toList();
       List<Listed> batch =
           oldest.stream().map(shipment -> new Listed(shipment, shipment.length)).toList();

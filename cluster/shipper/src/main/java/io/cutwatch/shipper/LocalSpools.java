@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
@@ -248,6 +249,15 @@ final class LocalSpools implements Spools {
     @Override
     public Map<Long, Long> archived() throws IOException {
       return run.archivedLengths();
+    }
+
+    @Override
+    public Map<Long, Archived> archivedAmong(Set<Long> histories) throws IOException {
+      Map<Long, Archived> found = new HashMap<>();
+      run.archived().stream()
+          .filter(entry -> histories.contains(entry.id()))
+          .forEach(entry -> found.put(entry.id(), entry::discardArchived));
+      return found;
     }
 
     @Override

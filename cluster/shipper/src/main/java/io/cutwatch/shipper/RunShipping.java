@@ -1,6 +1,8 @@
 package io.cutwatch.shipper;
 
 import io.cutwatch.model.RunFacts;
+import io.cutwatch.wire.Clearance;
+import io.cutwatch.wire.ClusterView;
 import io.cutwatch.wire.HostRequest;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
@@ -38,6 +40,7 @@ final class RunShipping {
   private final Spools.Run spools;
   private final Dispatcher dispatcher;
   private final Archiver archiver;
+  private final Discarder discarder;
   private final SpoolClocks clocks;
   private final Map<Long, Shipment> shipments = new LinkedHashMap<>();
   private final Set<Long> reportedLost = new HashSet<>();
@@ -69,6 +72,7 @@ final class RunShipping {
     this.spools = directory.spools;
     this.dispatcher = dispatcher;
     this.archiver = new Archiver(this, endedKept);
+    this.discarder = new Discarder(name, spools, dispatcher.requests);
     this.clocks = new SpoolClocks(name, dispatcher.clockWatch);
     takenUpAtMillis = dispatcher.clock.millis();
     openedAtMillis = takenUpAtMillis;
@@ -260,9 +264,13 @@ final class RunShipping {
   private void archive(boolean review) throws IOException {
     if (review) {
       clocks.review(shipments.values());
-      archiver.review();
+      ClusterView.Run run = dispatcher.views.run(name);
+      Clearance clearance = run == null ? Clearance.NONE : run.clearance();
+      archiver.review(clearance.round());
+      discarder.review(clearance.round(), clearance.of(dispatcher.registration.id().name()));
     }
     archiver.step();
+    discarder.step();
   }
 
   /** Lets go of a history whose spool has left the run's directory. */

@@ -6,6 +6,7 @@ import io.cutwatch.probe.spool.SpoolScan;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
@@ -136,6 +137,14 @@ public interface Spools {
       return Map.of();
     }
 
+    /**
+     * For each of these histories that is archived, a way to delete it, which a restart then cannot
+     * go on with.
+     */
+    default Map<Long, Archived> archivedAmong(Set<Long> histories) throws IOException {
+      return Map.of();
+    }
+
     /** The lengths by history that {@link #noteDelivered} was last given. */
     default Map<Long, Long> delivered() throws IOException {
       return Map.of();
@@ -173,6 +182,12 @@ public interface Spools {
     boolean deleteSomeArchived() throws IOException;
 
     void delete() throws IOException;
+  }
+
+  /** A spool that {@link History#archive} has taken. */
+  interface Archived {
+    /** Deletes it if it still is there with this length, and returns whether it has. */
+    boolean discard(long length) throws IOException;
   }
 
   /** Looks at many spools at once. The methods are those of {@link SpoolScan}. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.model.DelayBudget;
 import io.cutwatch.wire.Address;
+import io.cutwatch.wire.Clearance;
 import io.cutwatch.wire.Clock;
 import io.cutwatch.wire.ClusterView;
 import io.cutwatch.wire.HostRequest;
@@ -115,7 +116,16 @@ class DispatcherTest implements Clock {
     ticks(1);
     var run =
         new ClusterView.Run(
-            RUN, ClusterView.RunState.RUNNING, List.of(), 0, List.of(), 0, 0, "", budget);
+            RUN,
+            ClusterView.RunState.RUNNING,
+            List.of(),
+            0,
+            List.of(),
+            0,
+            0,
+            "",
+            budget,
+            Clearance.NONE);
     for (String name : STORES) {
       from(name, new Message.Welcome("cluster", name));
       from(name, new Message.View(new ClusterView("cluster", 1, members, List.of(run))));

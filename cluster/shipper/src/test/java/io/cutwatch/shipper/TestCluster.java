@@ -6,6 +6,7 @@ import io.cutwatch.model.RunFacts;
 import io.cutwatch.store.StoreConfig;
 import io.cutwatch.store.StoreServer;
 import io.cutwatch.wire.Address;
+import io.cutwatch.wire.Clearance;
 import io.cutwatch.wire.ClusterView;
 import io.cutwatch.wire.Credential;
 import io.cutwatch.wire.HostId;
@@ -134,7 +135,8 @@ final class TestCluster implements AutoCloseable {
                 Clocks.DEFAULT_TOLERANCE_MICROS,
                 0,
                 "",
-                DelayBudget.DEFAULT_MILLIS));
+                DelayBudget.DEFAULT_MILLIS,
+                Clearance.NONE));
     publish();
   }
 

@@ -97,7 +97,9 @@ final class FileKeeper {
 
   /** As {@link #deleteRun}, but its directory is kept under another name. */
   void setRunAside(String name) {
-    LOG.warn("The ledger knows no run {}, as after a restore. The store sets it aside", name);
+    LOG.warn(
+        "The ledger cannot place what this store has of run {}, as after a restore or a long absence. The store sets it aside",
+        name);
     keptAside.add(name);
     deleteRun(name);
   }

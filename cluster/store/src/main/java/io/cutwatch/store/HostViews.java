@@ -33,7 +33,9 @@ final class HostViews {
       List<HostId> awaited = awaitedByRun.get(i).getOrDefault(host, List.of());
       List<HostId> delivering = deliveringByRun.get(i).getOrDefault(host, List.of());
       runs.add(
-          run.awaitedHosts().isEmpty() && run.deliveringHosts().isEmpty()
+          run.awaitedHosts().isEmpty()
+                  && run.deliveringHosts().isEmpty()
+                  && run.clearance().byHost().isEmpty()
               ? run
               : new ClusterView.Run(
                   run.name(),
@@ -44,7 +46,8 @@ final class HostViews {
                   run.clockToleranceMicros(),
                   run.rollCall(),
                   project,
-                  run.delayBudgetMillis()));
+                  run.delayBudgetMillis(),
+                  run.clearance().only(host)));
     }
     List<HostId> hosts = registered.getOrDefault(host, List.of());
     return new ClusterView(

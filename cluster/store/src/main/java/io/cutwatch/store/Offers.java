@@ -3,6 +3,7 @@ package io.cutwatch.store;
 import io.cutwatch.store.bytes.HistorySlots;
 import io.cutwatch.store.mirror.Mirror;
 import io.cutwatch.store.partitions.Partition;
+import io.cutwatch.store.partitions.RunStorage;
 import io.cutwatch.wire.Extent;
 import io.cutwatch.wire.MalformedException;
 import io.cutwatch.wire.Message;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class Offers {
   /** The offers for one partition. */
   static final class OfPartition {
-    private final HistorySlots slots = new HistorySlots();
+    private HistorySlots slots = new HistorySlots();
     private final List<Message.Holding> latestBySlot = new ArrayList<>();
 
     /** Offers that no page has met, in the order in which to fetch them. */
@@ -33,6 +34,15 @@ final class Offers {
 
     long askAgainAtMillis;
     private int losses;
+
+    private void forget(RunStorage run) {
+      List<Message.Holding> rest = remembered(run, latestBySlot);
+      slots = new HistorySlots();
+      latestBySlot.clear();
+      rest.forEach(this::note);
+      lacking.keySet().removeIf(run::isForgotten);
+      beyondMirror.keySet().removeIf(run::isForgotten);
+    }
 
     private void note(Message.Holding holding) {
       int slot = slots.slotOf(holding.history());
@@ -67,7 +77,8 @@ final class Offers {
   private long reviewedAtMillis;
 
   void note(
-      Partition partition, List<Message.Holding> holdings, List<Awaited> pages, long nowMillis) {
+      Partition partition, List<Message.Holding> offered, List<Awaited> pages, long nowMillis) {
+    List<Message.Holding> holdings = remembered(partition.run, offered);
     if (holdings.stream()
         .anyMatch(holding -> Placement.groupOf(holding.history()) != partition.group)) {
       throw new MalformedException("a history is not of group " + partition.group);
@@ -75,6 +86,20 @@ final class Offers {
     OfPartition offers = byPartition.computeIfAbsent(partition, key -> new OfPartition());
     holdings.forEach(offers::note);
     waiting.add(new News(partition, holdings, pages, nowMillis));
+  }
+
+  private static List<Message.Holding> remembered(RunStorage run, List<Message.Holding> all) {
+    return all.stream().filter(holding -> !run.isForgotten(holding.history())).toList();
+  }
+
+  /** Call when the run has forgotten further histories. */
+  void forget(RunStorage run) {
+    byPartition.forEach(
+        (partition, offers) -> {
+          if (partition.run == run) {
+            offers.forget(run);
+          }
+        });
   }
 
   void noteAllTold(long placement, long nowMillis) {
@@ -138,7 +163,7 @@ final class Offers {
   /** Returns false if the run has a mirror that cannot use the offer yet. */
   private static boolean tellMirror(Partition partition, Message.Holding holding) {
     Mirror mirror = partition.run.mirror;
-    if (mirror == null) {
+    if (mirror == null || partition.run.isForgotten(holding.history())) {
       return true; // A new mirror is told everything again.
     }
     // A peer that has trimmed more than this node knows of cannot serve the bytes between.
@@ -152,7 +177,9 @@ final class Offers {
 
   private static boolean isLacking(Partition partition, Message.Holding holding) {
     Extent lacking = partition.belongsHere ? partition.coverage.firstLacking(holding) : null;
-    return lacking != null && !partition.isCutOff(holding.history(), lacking.from());
+    return lacking != null
+        && !partition.run.isForgotten(holding.history())
+        && !partition.isCutOff(holding.history(), lacking.from());
   }
 
   Map<Partition, OfPartition> byPartition() {

@@ -33,6 +33,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -291,6 +292,7 @@ public final class Store {
     RunStorage run = catalog.findOrMakeRun(name);
     Mirror mirror = wanted ? new Mirror(name, growth) : null;
     if (mirror != null) {
+      mirror.coverage.forget(run.forgotten);
       kept(name, (same, history, length, alive) -> mirror.coverage.add(history, 0, length, alive));
     }
     run.cache = wanted ? new MirrorCache(run, catalog.pool, fetched, limits) : null;
@@ -305,6 +307,23 @@ public final class Store {
   public void trim(String run, Map<Long, Long> offsets) {
     if (!catalog.isDeleted(run)) {
       files.trim(run, offsets);
+    }
+  }
+
+  /**
+   * Gives up all trace of these histories, which have been trimmed to their ends, and ignores any
+   * copy that turns up. Each call replaces the last.
+   */
+  public void forget(String name, LongPredicate histories) {
+    if (!catalog.isDeleted(name)) {
+      RunStorage run = catalog.findOrMakeRun(name);
+      run.forgotten = histories;
+      run.partitions.values().forEach(Partition::forget);
+      Mirror mirror = run.mirror;
+      if (mirror != null) {
+        mirror.coverage.forget(histories);
+      }
+      repairer.peers().forEach(peer -> peer.offers.forget(run));
     }
   }
 

@@ -26,6 +26,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** A store on a real disk and network. Thread-safe. */
@@ -148,6 +149,11 @@ public final class StoreServer implements AutoCloseable {
   /** As {@link Store#trim}. Does not block. */
   public void trim(String run, Map<Long, Long> offsets) {
     thread.execute(() -> store.trim(run, offsets));
+  }
+
+  /** As {@link Store#forget}. Does not block. */
+  public void forget(String run, LongPredicate histories) {
+    thread.execute(() -> store.forget(run, histories));
   }
 
   /** As {@link Store#trimBehind}. Does not block. */

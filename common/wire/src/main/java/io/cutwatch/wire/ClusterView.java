@@ -73,7 +73,8 @@ public record ClusterView(
       long clockToleranceMicros,
       long rollCall,
       String project,
-      int delayBudgetMillis) {
+      int delayBudgetMillis,
+      Clearance clearance) {
     /** The ledger keeps only the name of a deleted run. */
     public static final long UNKNOWN_START = 0;
 
@@ -91,7 +92,8 @@ public record ClusterView(
           Clocks.DEFAULT_TOLERANCE_MICROS,
           0,
           Projects.NONE,
-          DelayBudget.DEFAULT_MILLIS);
+          DelayBudget.DEFAULT_MILLIS,
+          Clearance.NONE);
     }
 
     /** Whether a later view can have this in its place, with no restore in between. */

@@ -73,6 +73,9 @@ public sealed interface HostRequest {
       boolean complete)
       implements OfRun {}
 
+  /** No process can go on with these histories, which had these lengths. See {@link Clearance}. */
+  record Discarded(String run, List<HistoryLength> lengths) implements OfRun {}
+
   /** The rest of a history will never arrive. */
   record ReportLoss(String run, RunFacts.Loss loss) implements OfRun {}
 

@@ -4,6 +4,8 @@ import io.cutwatch.model.DelayBudget;
 import io.cutwatch.model.RunFacts;
 import io.cutwatch.wire.ClusterView.RunState;
 import io.cutwatch.wire.Message.Pages.Handling;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 
@@ -103,6 +105,9 @@ public final class MessageReader {
                   in.text(), host(), in.list(this::listed), in.flag(), in.list(this::history)));
       case REPORT_LENGTHS -> new Message.Request(in.number(), reportOfLengths());
       case ANSWER_ROLL -> new Message.Request(in.number(), answerToRoll());
+      case DISCARDED ->
+          new Message.Request(
+              in.number(), new HostRequest.Discarded(in.text(), HistoryLength.unpack(in.bytes())));
       case REPORT_LOSS ->
           new Message.Request(in.number(), new HostRequest.ReportLoss(in.text(), loss()));
       case CLOCK_QUESTION -> ClockCodec.question(versioned());
@@ -186,7 +191,16 @@ public final class MessageReader {
         in.length(),
         in.length(),
         in.text(),
-        Math.max(DelayBudget.LEAST_MILLIS, in.upTo(DelayBudget.MOST_MILLIS)));
+        Math.max(DelayBudget.LEAST_MILLIS, in.upTo(DelayBudget.MOST_MILLIS)),
+        clearance());
+  }
+
+  private Clearance clearance() {
+    long round = in.length();
+    Map<String, List<HistoryLength>> byHost = new HashMap<>();
+    in.list(() -> Map.entry(in.text(), HistoryLength.unpack(in.bytes())))
+        .forEach(own -> byHost.put(own.getKey(), own.getValue()));
+    return new Clearance(round, byHost);
   }
 
   private HostId host() {

@@ -126,6 +126,10 @@ public final class MessageWriter {
     out.list(run.awaitedHosts(), this::host).signed(run.startedMicros());
     out.list(run.deliveringHosts(), this::host).number(run.clockToleranceMicros());
     out.number(run.rollCall()).text(run.project()).number(run.delayBudgetMillis());
+    out.number(run.clearance().round());
+    out.list(
+        run.clearance().byHost().entrySet(),
+        own -> out.text(own.getKey()).bytes(HistoryLength.pack(own.getValue())));
   }
 
   private Encoder host(HostId host) {
@@ -162,6 +166,8 @@ public final class MessageWriter {
       type(MessageType.ANSWER_ROLL).number(id).text(r.run());
       host(r.host()).number(r.call()).signed(r.throughMicros()).flag(r.unchecked());
       out.bytes(HistoryLength.pack(r.lengths())).flag(r.complete());
+    } else if (request instanceof HostRequest.Discarded r) {
+      type(MessageType.DISCARDED).number(id).text(r.run()).bytes(HistoryLength.pack(r.lengths()));
     } else if (request instanceof HostRequest.ReportLengths r) {
       type(MessageType.REPORT_LENGTHS).number(id).text(r.run());
       host(r.host()).number(r.epoch()).bytes(HistoryLength.pack(r.lengths())).flag(r.complete());

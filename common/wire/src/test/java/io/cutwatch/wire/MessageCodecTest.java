@@ -69,7 +69,8 @@ class MessageCodecTest {
                           5,
                           3,
                           "pay",
-                          40)),
+                          40,
+                          new Clearance(6, Map.of("h", List.of(new HistoryLength(2, 0, 7)))))),
                   List.of(HOST))),
           new Message.Pages(List.of(new Stretch(STREAM, 3, 5, List.of(PAGE, PAGE))), NOW, 4),
           new Message.Positions(List.of(new Message.Position(STREAM, 10, 200))),
@@ -107,6 +108,8 @@ class MessageCodecTest {
                   4,
                   List.of(new HistoryLength((1L << 48) - 1, 0, 9), new HistoryLength(2, 5, 7)),
                   true)),
+          new Message.Request(
+              9, new HostRequest.Discarded("a", List.of(new HistoryLength(2, 0, 7)))),
           new Message.Request(
               9,
               new HostRequest.AnswerRoll(

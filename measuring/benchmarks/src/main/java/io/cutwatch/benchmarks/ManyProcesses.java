@@ -30,6 +30,7 @@ import org.HdrHistogram.SynchronizedHistogram;
 public final class ManyProcesses {
   private static final String RUN = "jobs";
   private static final int REPORTS = 10;
+  private static final int MOST_JOBS_ON_THE_ROSTER = 99_999;
   private static final int PLANTS_PER_REPORT = 20;
 
   private final Probe dispatcher = Probe.builder("dispatcher").run(RUN).open();
@@ -104,7 +105,10 @@ public final class ManyProcesses {
   private void finish(Debugger cluster) {
     dispatcher.close();
     long startNanos = System.nanoTime();
-    Stream<String> names = IntStream.range(0, jobs).mapToObj(number -> "job-" + number);
+    // A roster has a limit. Those that it lacks are checked all the same.
+    Stream<String> names =
+        IntStream.range(Math.max(0, jobs - MOST_JOBS_ON_THE_ROSTER), jobs)
+            .mapToObj(number -> "job-" + number);
     cluster.finishRun(RUN, RunFinish.of(Stream.concat(names, Stream.of("dispatcher")).toList()));
     if (!cluster.awaitVerdicts(RUN, Duration.ofMinutes(2))
         || cluster.report(RUN, 0).lastSequence() != REPORTS * PLANTS_PER_REPORT

@@ -51,13 +51,17 @@ final class Application {
   private void scheduleRun(long startMillis, long lastWatchMillis, long finishMillis) {
     List<WatchSpec> watches = Judge.watches(world.scenario);
     int early = world.random.nextInt(watches.size() + 1);
-    List<String> roster = world.scenario.roster();
+    boolean rosterFirst = world.random.nextBoolean();
+    List<String> roster =
+        world.scenario.roster().stream()
+            .filter(name -> !(rosterFirst && Errands.isOne(name)))
+            .toList();
     List<String> hosts = world.hosts.stream().map(host -> host.name).toList();
     command(
         startMillis,
         new Command.StartRun(
             World.RUN,
-            world.random.nextBoolean() ? roster : null,
+            rosterFirst ? roster : null,
             hosts,
             watches.subList(0, early),
             0,

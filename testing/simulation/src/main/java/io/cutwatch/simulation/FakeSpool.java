@@ -11,6 +11,8 @@ import java.util.TreeMap;
 final class FakeSpool implements Spools.History {
   final Recording.History history;
   boolean deleted;
+  boolean discarded;
+  private boolean archived;
 
   private final Clock clock;
   private final PlantedBug bug;
@@ -151,8 +153,15 @@ final class FakeSpool implements Spools.History {
   @Override
   public boolean archive() {
     Promises.require(isEndedAndReleased(), "the shipper archived a spool that it had not shipped");
+    archived = true;
     deleted = true;
     return true;
+  }
+
+  boolean discard(long withLength) {
+    boolean now = archived && !discarded && length == withLength;
+    discarded |= now;
+    return now;
   }
 
   @Override

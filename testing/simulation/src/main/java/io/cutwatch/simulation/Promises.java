@@ -147,6 +147,17 @@ final class Promises {
       return;
     }
     checkLists();
+    for (FakeSpool spool : world.spools.values()) {
+      require(
+          !world.retention.hasForgotten(spool)
+              || (spool.discarded
+                  && !world
+                      .ledger
+                      .state()
+                      .confirmedLengths(World.RUN)
+                      .containsKey(spool.history.id())),
+          spool.process() + " is forgotten, but its host or the ledger has it");
+    }
     for (RunWatch watch : world.ledger.run().watches()) {
       if (watch.conclusion() != null && watch.conclusion().gaps().isEmpty()) {
         for (FakeSpool spool : world.spools.values()) {
@@ -166,6 +177,7 @@ final class Promises {
       for (FakeSpool spool : world.spools.values()) {
         require(
             isNamedLost(spool)
+                || world.retention.hasForgotten(spool)
                 || facts.listed().stream().anyMatch(each -> each.history() == spool.history.id()),
             "every host is confirmed, but none has listed " + spool.process());
       }
@@ -218,9 +230,11 @@ final class Promises {
   }
 
   private boolean isListed(FakeSpool spool) {
-    return world.ledger.run().facts().listed().stream()
-        .anyMatch(
-            listed -> listed.history() == spool.history.id() && listed.length() == spool.length());
+    return world.retention.hasForgotten(spool)
+        || world.ledger.run().facts().listed().stream()
+            .anyMatch(
+                listed ->
+                    listed.history() == spool.history.id() && listed.length() == spool.length());
   }
 
   /** Where the ledger says that the history's loss begins, if it names one. */
@@ -273,6 +287,11 @@ final class Promises {
       if (node.disk.list("").stream().filter(name -> name.startsWith("run-")).count() > 1) {
         return node.name + " still has the files of a deleted run";
       }
+      if (store != null
+          && store.copies(World.RUN).stream()
+              .anyMatch(copy -> world.retention.hasForgotten(world.spool(copy.history())))) {
+        return node.name + " still has a forgotten history";
+      }
       if (store != null && reportsMissingCopies(store.status())) {
         return node.name + " reports " + store.status();
       }
@@ -310,7 +329,9 @@ final class Promises {
   }
 
   long start(FakeSpool spool) {
-    return world.retention.oldest().cutoff(spool.history.id()).offset();
+    return world.retention.hasForgotten(spool)
+        ? spool.history.bytes().length
+        : world.retention.oldest().cutoff(spool.history.id()).offset();
   }
 
   /**

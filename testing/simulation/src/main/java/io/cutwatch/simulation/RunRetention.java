@@ -5,6 +5,7 @@ import io.cutwatch.ledger.LedgerView;
 import io.cutwatch.ledger.Retention;
 import io.cutwatch.node.histories.Bases;
 import io.cutwatch.node.histories.Histories;
+import io.cutwatch.node.retention.Retainer;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -17,6 +18,8 @@ final class RunRetention {
   /** How much faster than the world's the clock of its trimming runs. */
   final int haste;
 
+  final Retainer.Endings endings;
+
   private final World world;
   private final Map<String, Long> declaredBy = new HashMap<>();
   private Base oldest = Base.START;
@@ -24,8 +27,12 @@ final class RunRetention {
   RunRetention(World world, long seed, Story story) {
     this.world = world;
     var random = new SplittableRandom(~seed);
-    enabled = (random.nextInt(3) == 0 || story == Story.TRIMMING) && world.bug == PlantedBug.NONE;
+    enabled = (random.nextInt(3) == 0 || story.isLong()) && world.bug == PlantedBug.NONE;
     haste = 16 << random.nextInt(5);
+    endings =
+        story == Story.FORGETTING
+            ? new Retainer.Endings(0, 1 + random.nextInt(3))
+            : Retainer.Endings.USUAL;
     for (int step = 0; step < world.scenario.steps().size(); step++) {
       declaredBy.putIfAbsent(
           world.scenario.steps().get(step).process(), world.recording.lengthAfter(step));
@@ -55,6 +62,10 @@ final class RunRetention {
     return world.recording.histories().stream()
         .allMatch(
             h -> lengths.getOrDefault(h.id(), 0L) >= declaredBy.getOrDefault(h.process(), 0L));
+  }
+
+  boolean hasForgotten(FakeSpool spool) {
+    return oldest().forgotten().has(spool.history.id());
   }
 
   boolean hasABase() {

@@ -121,7 +121,8 @@ final class SimulatedChecking {
               plans,
               new HastyScheduler(new SimulatedScheduler(world, node.life), world.retention.haste),
               tasks,
-              new LocalDebugger(requests, UUID::randomUUID));
+              new LocalDebugger(requests, UUID::randomUUID),
+              world.retention.endings);
       retainer = new Retainer(parts, node.caches, Path.of("retention", "ages"));
       retainer.start();
     }

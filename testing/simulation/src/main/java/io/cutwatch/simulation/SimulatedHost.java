@@ -13,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** An application's host: its spools, and the real shipper. */
@@ -155,6 +156,14 @@ final class SimulatedHost extends OneRunSpools {
         .filter(spool -> spool.hasStarted() && !spool.deleted)
         .map(spool -> spool.history.id())
         .toList();
+  }
+
+  @Override
+  public Map<Long, Archived> archivedAmong(Set<Long> histories) {
+    Map<Long, Archived> found = new LinkedHashMap<>();
+    spools.forEach((id, spool) -> found.put(id, spool::discard));
+    found.keySet().retainAll(histories);
+    return found;
   }
 
   @Override

@@ -41,12 +41,11 @@ final class Simulation {
   }
 
   private static void runUnderFaults(World world, Story story, Saboteur saboteur) {
-    long applicationMillis =
-        (story == Story.TRIMMING ? 6_000L : 500L) + world.random.nextInt(4_000);
+    long applicationMillis = (story.isLong() ? 6_000L : 500L) + world.random.nextInt(4_000);
     long faultMillis = applicationMillis + world.random.nextInt(story.isGeneral() ? 2_000 : 20_000);
     world.ledger.memberNodes().forEach(SimulatedNode::start);
     world.hosts.forEach(SimulatedHost::startShipper);
-    if (story == Story.TRIMMING) {
+    if (story.isLong()) {
       new Application(world).scheduleWithinARun(applicationMillis);
     } else {
       new Application(world).schedule(applicationMillis);
@@ -55,7 +54,7 @@ final class Simulation {
       world.neighbour.schedule(faultMillis);
     }
     saboteur.schedule(faultMillis, applicationMillis + 2_000);
-    if (story == Story.SPREADING || (story == Story.TRIMMING && world.random.nextBoolean())) {
+    if (story == Story.SPREADING || (story.isLong() && world.random.nextBoolean())) {
       world.spreading.schedule(applicationMillis, saboteur::followWithFaults);
     }
     for (int i = 0; i < DURABILITY_CHECKS; i++) {

@@ -10,6 +10,7 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongPredicate;
 
 /** A simulated node's store, as its checking and trimming use it. */
 record StoreHistories(World world, SimulatedNode node, Store store, Prefetches prefetches)
@@ -84,6 +85,11 @@ record StoreHistories(World world, SimulatedNode node, Store store, Prefetches p
   @Override
   public void trim(String run, Map<Long, Long> offsets) {
     node.life.execute(() -> store.trim(run, offsets));
+  }
+
+  @Override
+  public void forget(String run, LongPredicate histories) {
+    node.life.execute(() -> store.forget(run, histories));
   }
 
   @Override

@@ -11,6 +11,9 @@ enum Story {
   /** The same for a longer run with a retention, whose shares are split in half of the seeds. */
   TRIMMING,
 
+  /** The same with {@link Errands}, which the run gives up at once, and forgets a few at a time. */
+  FORGETTING,
+
   /** Members keep joining and leaving, dead or alive, while disks fail and hosts are lost. */
   CHANGING_MEMBERS,
 
@@ -21,6 +24,10 @@ enum Story {
   SILENT_HOLDERS;
 
   boolean isGeneral() {
-    return this == ANY_FAULT || this == SPREADING || this == TRIMMING;
+    return this == ANY_FAULT || this == SPREADING || isLong();
+  }
+
+  boolean isLong() {
+    return this == TRIMMING || this == FORGETTING;
   }
 }

@@ -77,8 +77,9 @@ final class World {
     this.random = new Random(new SplittableRandom(seed).nextLong());
     this.bug = bug;
     network = new FakeNetwork(time, random);
-    scenario = Scenarios.generate(seed, random.nextInt(50) == 0 ? Shape.MEDIUM : Shape.SMALL);
-    stamps = pick(List.of(StampKind.values()));
+    Scenario plain = Scenarios.generate(seed, random.nextInt(50) == 0 ? Shape.MEDIUM : Shape.SMALL);
+    scenario = story == Story.FORGETTING ? Errands.addTo(plain, random) : plain;
+    stamps = story == Story.FORGETTING ? StampKind.DIRECT : pick(List.of(StampKind.values()));
     recording = Recording.of(scenario, stamps);
     int logBytes = 64 << random.nextInt(7);
     limits =

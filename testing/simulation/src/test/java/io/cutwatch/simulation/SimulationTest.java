@@ -53,6 +53,24 @@ class SimulationTest {
         .anyMatch(world -> world.diary().contains("borrows a snapshot"));
   }
 
+  /** Its seeds are longer still, so it plays a twentieth as many. */
+  @Test
+  void forgettingEndedProcessesChangesNoAnswer() {
+    runExactly(Story.FORGETTING, 0, (Long.getLong("simulation.seeds", 80) + 19) / 20);
+  }
+
+  @Test
+  @Tag("slow")
+  void theStoryOfForgettingForgetsProcessesInManySeeds() {
+    assertThat(
+            LongStream.range(0, 20)
+                .parallel()
+                .mapToObj(seed -> Simulation.play(seed, Story.FORGETTING, PlantedBug.NONE))
+                .filter(world -> world.retention.oldest().generation() > 0)
+                .count())
+        .isGreaterThanOrEqualTo(5);
+  }
+
   @Test
   void nothingConfirmedIsLostWithAZoneOrOnItsWayFromAStandIn() {
     runSeeds(Story.SILENT_HOLDERS, 20);

@@ -11,11 +11,11 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 
 /**
  * Where a shipper puts the spools of processes that ended some time ago, so that a run's directory
@@ -75,15 +75,34 @@ final class Archive {
 
   static Map<Long, Long> lengthsIn(SpoolRun run) throws IOException {
     Map<Long, Long> lengths = new HashMap<>();
-    for (Path shard : PrivateFiles.list(run.directory().resolve(DIRECTORY), "", "")) {
-      for (Path file : PrivateFiles.list(shard, "", SpoolEntry.SUFFIX)) {
-        Optional<SpoolEntry> entry = SpoolEntry.parse(run.name(), file);
-        if (entry.isPresent()) {
-          lengths.put(entry.get().id(), released(file));
-        }
-      }
+    for (SpoolEntry entry : entriesOf(run)) {
+      lengths.put(entry.id(), released(fileOf(entry)));
     }
     return lengths;
+  }
+
+  /** Each names its file as it was before it came here. */
+  static List<SpoolEntry> entriesOf(SpoolRun run) throws IOException {
+    List<SpoolEntry> entries = new ArrayList<>();
+    for (Path shard : PrivateFiles.list(run.directory().resolve(DIRECTORY), "", "")) {
+      for (Path file : PrivateFiles.list(shard, "", SpoolEntry.SUFFIX)) {
+        SpoolEntry.parse(run.name(), run.directory().resolve(file.getFileName()))
+            .ifPresent(entries::add);
+      }
+    }
+    return entries;
+  }
+
+  /** Deletes a spool if it is here with this length, and returns whether it has. */
+  static boolean discard(SpoolEntry entry, long length) throws IOException {
+    try (WriterLock turn = new WriterLock(entry)) {
+      if (!turn.tryTakeTurn() || Files.exists(entry.file())) {
+        return false;
+      }
+      boolean discards = released(fileOf(entry)) == length && Files.deleteIfExists(fileOf(entry));
+      Files.deleteIfExists(entry.lockFile());
+      return discards;
+    }
   }
 
   /**

@@ -259,7 +259,8 @@ final class ProbeOpener {
         probe = tooLate();
       } else {
         Archive.restore(entry, kind);
-        probe = start(entry, SpoolFile.open(entry), lock, life);
+        // Its shipper may have discarded it just now, since the run is forgetting it.
+        probe = Files.exists(entry.file()) ? start(entry, SpoolFile.open(entry), lock, life) : null;
       }
       return probe;
     } finally {

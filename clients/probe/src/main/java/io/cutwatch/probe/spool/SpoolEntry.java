@@ -69,6 +69,11 @@ public record SpoolEntry(String run, long id, Path file) {
     }
   }
 
+  /** Deletes it if it is archived with this length, and returns whether it has. */
+  public boolean discardArchived(long length) throws IOException {
+    return Archive.discard(this, length);
+  }
+
   long nameHash() {
     return HexFormat.fromHexDigitsToLong(file.getFileName().toString(), 0, HASH_DIGITS);
   }

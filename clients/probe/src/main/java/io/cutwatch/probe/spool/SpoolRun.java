@@ -58,6 +58,11 @@ public final class SpoolRun {
     return Archive.lengthsIn(this);
   }
 
+  /** The histories that {@link SpoolReader#archive} took. */
+  public List<SpoolEntry> archived() throws IOException {
+    return Archive.entriesOf(this);
+  }
+
   /** Whether a probe that is opening must record nothing. If so, it leaves a trace. */
   boolean turnsProbeAway() {
     if (!isFinished()) {

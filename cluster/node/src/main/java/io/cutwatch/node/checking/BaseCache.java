@@ -25,6 +25,7 @@ final class BaseCache {
       Base newest = open(retention.newest());
       boolean same = retention.oldest().equals(retention.newest());
       latest = new KeptBases(same ? newest : open(retention.oldest()), newest);
+      newest.recalling(latest.oldest()); // It keeps the result, which spares the checker's thread.
     }
     return latest;
   }

@@ -5,6 +5,7 @@ import io.cutwatch.checker.base.Base;
 import io.cutwatch.checker.base.KeptBases;
 import io.cutwatch.checker.explain.Inquiry;
 import io.cutwatch.checker.match.pattern.Assignment;
+import io.cutwatch.ledger.Retention;
 import io.cutwatch.ledger.Run;
 import io.cutwatch.ledger.RunWatch;
 import io.cutwatch.model.Arming;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +42,7 @@ final class CheckSession {
   private Share share = Share.WHOLE;
   private boolean searching;
   private boolean rebased;
+  private @Nullable Long outdatedNanos;
 
   CheckSession(
       Job job,
@@ -181,6 +184,22 @@ final class CheckSession {
       checker.rebase(kept);
       rebased = true;
     }
+  }
+
+  /**
+   * Whether to close the checker, to be rid of the processes that the run has forgotten. Racers
+   * take turns, so that no detection waits. A verdict cannot: the ledger no longer lists those
+   * processes.
+   */
+  boolean isDueToStartAfresh(boolean isFirst, long nowNanos) {
+    Retention retention = run == null ? null : run.retention();
+    if (retention == null || !checker.isOutdated()) {
+      return false;
+    }
+    outdatedNanos = Objects.requireNonNullElse(outdatedNanos, nowNanos);
+    return !isFirst
+        || isFinished()
+        || nowNanos - outdatedNanos > TimeUnit.MILLISECONDS.toNanos(retention.retainMillis() / 2);
   }
 
   /** Its ended armings are left to the {@link #turns}. */

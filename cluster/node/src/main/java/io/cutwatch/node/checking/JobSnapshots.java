@@ -155,11 +155,10 @@ public final class JobSnapshots implements Resumption.SavedJobs, SnapshotSource,
   }
 
   /** As {@link Peer#survey}, with no limit of time. Completing the result withdraws it. */
-  public CompletableFuture<Peer.Survey> survey(
-      Job job, long base, long lastWatchId, long goneAfterMicros) {
+  public CompletableFuture<Peer.Survey> survey(Job job, Peer.SurveyTerms terms) {
     SnapshotResumption found = open.get(job);
     return found == null
         ? CompletableFuture.failedFuture(new CancellationException())
-        : found.survey(base, lastWatchId, goneAfterMicros);
+        : found.survey(terms);
   }
 }

@@ -118,7 +118,9 @@ final class Keeper implements Agent {
   private synchronized void store(Copy done) throws IOException {
     if (!stopped) {
       Manifest theirs = done.of().manifest();
-      var ours = new Manifest(theirs.ledger(), theirs.watchIds(), theirs.state(), pagesNumber);
+      var ours =
+          new Manifest(
+              theirs.ledger(), theirs.watchIds(), theirs.state(), pagesNumber, theirs.generation());
       workspace.store(ours);
       kept = done.of().offer().number();
       failures = 0;

@@ -18,8 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds out what history a checker still needs. Any thread asks, and the checker's own answers. */
 final class NeedsRequests {
-  private record Request(
-      long base, long lastWatchId, long goneAfterMicros, CompletableFuture<Peer.Survey> answer) {}
+  private record Request(Peer.SurveyTerms terms, CompletableFuture<Peer.Survey> answer) {}
 
   private final AtomicReference<@Nullable Request> request = new AtomicReference<>();
   private @Nullable Request current;
@@ -29,14 +28,13 @@ final class NeedsRequests {
   private @Nullable Needs uncommitted;
   private BooleanSupplier committed = () -> true;
 
-  /**
-   * Joins any request that is under way. Completing the result withdraws it. {@code base} is the
-   * number of the newest one.
-   */
-  CompletableFuture<Peer.Survey> ask(long base, long lastWatchId, long goneAfterMicros) {
-    var mine = new Request(base, lastWatchId, goneAfterMicros, new CompletableFuture<>());
+  /** Joins any request that is under way. Completing the result withdraws it. */
+  CompletableFuture<Peer.Survey> ask(Peer.SurveyTerms terms) {
+    var mine = new Request(terms, new CompletableFuture<>());
     Request joined = request.updateAndGet(old -> old == null || old.answer.isDone() ? mine : old);
-    return joined != null && joined.base == base && joined.lastWatchId == lastWatchId
+    return joined != null
+            && joined.terms.base() == terms.base()
+            && joined.terms.lastWatchId() == terms.lastWatchId()
         ? joined.answer
         : CompletableFuture.failedFuture(new CancellationException());
   }
@@ -75,13 +73,17 @@ final class NeedsRequests {
   private void begin(Checker checker, Outbox outbox) {
     Request asked = request.get();
     surveyed = checker.bases();
-    if (asked != null && asked.base < surveyed.newest().number()) {
+    if (asked != null && asked.terms.base() < surveyed.newest().number()) {
       refuse();
-    } else if (asked != null && asked.base == surveyed.newest().number()) {
+    } else if (asked != null && asked.terms.base() == surveyed.newest().number()) {
       current = asked;
-      survey = checker.survey(asked.lastWatchId, asked.goneAfterMicros, Integer.MAX_VALUE);
+      survey =
+          checker.survey(
+              asked.terms.lastWatchId(),
+              asked.terms.goneAfterMicros(),
+              asked.terms.leastForgotten());
       watchIds = new HashMap<>(outbox.watchIds());
-      watchIds.values().removeIf(id -> id > asked.lastWatchId);
+      watchIds.values().removeIf(id -> id > asked.terms.lastWatchId());
     }
   }
 

@@ -331,6 +331,11 @@ final class RunChecker implements Agent {
     }
     open.checker().lead(lead, inputIsDue);
     feed.deliver(open, nowNanos);
+    if (open.isDueToStartAfresh(isFirst(), nowNanos)) {
+      close(State.OPENING, nowNanos);
+      inquest.closed(wake);
+      return 0;
+    }
     fitMemory(open);
     displaced |=
         turns.isOver(open.isLevel(), nowNanos)

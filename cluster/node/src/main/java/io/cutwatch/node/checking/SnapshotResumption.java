@@ -29,6 +29,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -107,8 +108,8 @@ final class SnapshotResumption implements Resumption {
     return examined ? Optional.of(lender) : Optional.empty();
   }
 
-  CompletableFuture<Peer.Survey> survey(long base, long lastWatchId, long goneAfterMicros) {
-    CompletableFuture<Peer.Survey> answer = needsRequests.ask(base, lastWatchId, goneAfterMicros);
+  CompletableFuture<Peer.Survey> survey(Peer.SurveyTerms terms) {
+    CompletableFuture<Peer.Survey> answer = needsRequests.ask(terms);
     wake.run();
     return answer;
   }
@@ -135,10 +136,16 @@ final class SnapshotResumption implements Resumption {
     Run run = ledger.findRun(job.run()).orElse(null);
     KeptBases start = bases.get();
     boolean suspect = failures >= SUSPECT_FAILURES || unreadableTries >= SUSPECT_UNREADABLE_TRIES;
-    Lenders.Found other = suspect || run == null ? null : findBetter(run, own);
-    other =
-        other != null && supplies.fits().test(other.manifest().watchIds().values()) ? other : null;
-    boolean usable = own != null && !suspect && supplies.fits().test(own.watchIds().values());
+    // A snapshot that has processes which are now forgotten is of no use.
+    Predicate<Manifest> isCurrent = saved -> saved.generation() >= start.oldest().generation();
+    Predicate<Manifest> serves =
+        isCurrent.and(saved -> supplies.fits().test(saved.watchIds().values()));
+    Lenders.Found other =
+        suspect || run == null
+            ? null
+            : findBetter(run, own != null && isCurrent.test(own) ? own : null);
+    other = other != null && serves.test(other.manifest()) ? other : null;
+    boolean usable = own != null && !suspect && serves.test(own);
     Manifest from = other != null ? other.manifest() : usable ? own : null;
     storedPages = own == null ? 0 : own.pages();
     pagesNumber = from == null || other != null ? storedPages + 1 : storedPages;
@@ -336,6 +343,7 @@ final class SnapshotResumption implements Resumption {
             new SnapshotWriter.Order(
                 this::markLedger,
                 pagesNumber,
+                current.checker().bases().oldest().forgotten().generation(),
                 current.outbox().watchIds(),
                 current.checker().snapshot(),
                 current.outbox().mark(),

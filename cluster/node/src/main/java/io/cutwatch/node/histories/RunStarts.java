@@ -1,6 +1,9 @@
 package io.cutwatch.node.histories;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import io.cutwatch.ledger.Codec;
+import io.cutwatch.ledger.ForgottenHistories;
 import io.cutwatch.os.CheckedFile;
 import io.cutwatch.os.Daemons;
 import io.cutwatch.os.Directories;
@@ -19,6 +22,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,8 +43,10 @@ final class RunStarts implements AutoCloseable {
   private volatile Stored noted;
   private Stored saved;
 
-  private record Stored(Map<String, Long> micros) {
-    static final Stored NONE = new Stored(Map.of());
+  /** {@code batches}: by run, how often it had forgotten histories. Before version 9, none had. */
+  private record Stored(
+      Map<String, Long> micros, @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, Long> batches) {
+    static final Stored NONE = new Stored(Map.of(), Map.of());
   }
 
   /**
@@ -67,6 +73,14 @@ final class RunStarts implements AutoCloseable {
   /** False if what the store has under this name is of another run. */
   boolean mayBe(String run, long startedMicros) {
     return noted.micros().getOrDefault(run, startedMicros) == startedMicros;
+  }
+
+  /**
+   * Whether what the store has of the run is so old that the ledger could not tell what it has
+   * forgotten.
+   */
+  boolean isOutrun(String run, ForgottenHistories now) {
+    return noted.micros().containsKey(run) && now.haveOutrun(noted.batches().getOrDefault(run, 0L));
   }
 
   /**
@@ -99,7 +113,8 @@ final class RunStarts implements AutoCloseable {
    *
    * @param then runs once they are saved or the disk has refused them, in the order of the calls
    */
-  synchronized CompletableFuture<Void> note(List<ClusterView.Run> runs, Runnable then) {
+  synchronized CompletableFuture<Void> note(
+      List<ClusterView.Run> runs, ToLongFunction<String> forgottenBatches, Runnable then) {
     if (writer.isShutdown()) {
       return CompletableFuture.completedFuture(null);
     }
@@ -111,7 +126,11 @@ final class RunStarts implements AutoCloseable {
         micros.put(run.name(), run.startedMicros());
       }
     }
-    noted = new Stored(micros);
+    Map<String, Long> batches = new HashMap<>(noted.batches());
+    runs.forEach(
+        run -> batches.merge(run.name(), forgottenBatches.applyAsLong(run.name()), Math::max));
+    batches.entrySet().removeIf(run -> run.getValue() == 0 || !micros.containsKey(run.getKey()));
+    noted = new Stored(micros, batches);
     return CompletableFuture.runAsync(
         () -> {
           save();

@@ -26,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -89,7 +90,12 @@ public final class StoredHistories implements TrimmableHistories, LedgerListener
         return false;
       }
     }
-    known.entrySet().removeIf(run -> !starts.mayBe(run.getKey(), run.getValue()));
+    known
+        .entrySet()
+        .removeIf(
+            run ->
+                !starts.mayBe(run.getKey(), run.getValue())
+                    || starts.isOutrun(run.getKey(), ledger.view().forgotten(run.getKey())));
     return store.setAsideAllBut(known.keySet(), deleted, starts.names())
         && starts.forgetUnlessAllAmong(known)
         && takeBackLostTrims(known.keySet());
@@ -129,7 +135,9 @@ public final class StoredHistories implements TrimmableHistories, LedgerListener
       ClusterView next = view;
       told = next;
       // The store gets a run's bytes once it has heard of the run, so the start is saved first.
-      telling = starts.note(next.runs(), () -> store.viewChanged(next));
+      telling =
+          starts.note(
+              next.runs(), run -> source.forgotten(run).count(), () -> store.viewChanged(next));
     }
   }
 
@@ -168,6 +176,11 @@ public final class StoredHistories implements TrimmableHistories, LedgerListener
   @Override
   public void trim(String run, Map<Long, Long> offsets) {
     store.trim(run, offsets);
+  }
+
+  @Override
+  public void forget(String run, LongPredicate histories) {
+    store.forget(run, histories);
   }
 
   @Override

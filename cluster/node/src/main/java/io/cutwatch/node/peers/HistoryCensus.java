@@ -1,6 +1,7 @@
 package io.cutwatch.node.peers;
 
 import io.cutwatch.checker.base.Base;
+import io.cutwatch.ledger.ForgottenHistories;
 import io.cutwatch.ledger.LedgerView;
 import io.cutwatch.node.histories.Bases;
 import io.cutwatch.node.waiting.Threads;
@@ -45,7 +46,10 @@ public record HistoryCensus(List<Peer.Held> stored, Set<Long> cutShort, List<Add
       Base trimmed = Bases.oldest(ledger, run);
       missing
           .entrySet()
-          .removeIf(each -> each.getValue() <= trimmed.cutoff(each.getKey()).offset());
+          .removeIf(
+              each ->
+                  each.getValue() <= trimmed.cutoff(each.getKey()).offset()
+                      || trimmed.forgotten().has(each.getKey()));
     }
     long startNanos = Threads.nanoTime();
     while (!missing.isEmpty() && Threads.nanoTime() - startNanos < PATIENCE.toNanos()) {
@@ -59,7 +63,11 @@ public record HistoryCensus(List<Peer.Held> stored, Set<Long> cutShort, List<Add
       strikeOut(answers, missing);
       silent.removeAll(answers.keySet());
     }
-    return new HistoryCensus(joined(answers.values()), missing.keySet(), silent);
+    ForgottenHistories forgotten = ledger.forgotten(run);
+    return new HistoryCensus(
+        joined(answers.values()).stream().filter(held -> !forgotten.has(held.history())).toList(),
+        missing.keySet(),
+        silent);
   }
 
   /** All that the cluster stores. A silent node makes that unknown, not less. */

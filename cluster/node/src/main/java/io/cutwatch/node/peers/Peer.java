@@ -64,6 +64,17 @@ public interface Peer {
       String commit) {}
 
   /**
+   * What a {@link Survey} is to go by.
+   *
+   * @param base the number of the newest one
+   * @param lastWatchId later armings are left out
+   * @param goneAfterMicros nothing is kept for a process that the checker has known to be dead for
+   *     so long
+   * @param leastForgotten fewer processes are not worth forgetting
+   */
+  record SurveyTerms(long base, long lastWatchId, long goneAfterMicros, int leastForgotten) {}
+
+  /**
    * What a checker with this share of these watches still needs. All that this rests on is
    * committed.
    */
@@ -115,15 +126,8 @@ public interface Peer {
 
   SnapshotSource snapshots();
 
-  /**
-   * Null unless the node has a checker of the job whose newest base is this one, and that can say
-   * in time.
-   *
-   * @param lastWatchId later armings are left out
-   * @param goneAfterMicros nothing is kept for a process that the checker has known to be dead for
-   *     so long
-   */
-  @Nullable Survey survey(Job job, long base, long lastWatchId, long goneAfterMicros);
+  /** Null unless the node has a checker of the job that goes by the base, and can say in time. */
+  @Nullable Survey survey(Job job, SurveyTerms terms);
 
   /** Empty if the node is not checking the run. */
   List<WatchProgress> progress(String run);

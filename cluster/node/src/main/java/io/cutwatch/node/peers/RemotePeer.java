@@ -87,10 +87,18 @@ public final class RemotePeer implements Peer, SnapshotSource {
   }
 
   @Override
-  public @Nullable Survey survey(Job job, long base, long lastWatchId, long goneAfterMicros) {
+  public @Nullable Survey survey(Job job, SurveyTerms terms) {
     String target =
         job.target(
-            "/peer/survey", "base", base, "last_watch", lastWatchId, "gone_after", goneAfterMicros);
+            "/peer/survey",
+            "base",
+            terms.base(),
+            "last_watch",
+            terms.lastWatchId(),
+            "gone_after",
+            terms.goneAfterMicros(),
+            "least_forgotten",
+            terms.leastForgotten());
     byte[] packed = get(byte[].class, target, Survey.PATIENCE.plus(SILENCE));
     return packed.length == 0 ? null : Codec.decode(packed, Survey.class);
   }

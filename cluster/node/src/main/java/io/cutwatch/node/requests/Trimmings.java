@@ -57,6 +57,10 @@ final class Trimmings {
 
   /** Says why a read failed, if it was of bytes that have been trimmed. */
   void refuseIfTrimmed(long history, long offset) {
+    if (base.forgotten().has(history)) {
+      throw new BadInputException(
+          "history " + HistoryIds.format(history) + " has been trimmed to its end, and forgotten");
+    }
     long kept = base.cutoff(history).offset();
     if (offset < kept) {
       throw new BadInputException(
@@ -125,10 +129,14 @@ final class Trimmings {
     long seconds = Math.max(1, (Clock.SYSTEM.wallMicros() - run.startedMicros()) / 1_000_000);
     var cost =
         new Status.HoldCost(
-            Math.max(0, confirmedBytes - trimmedBytes), confirmedBytes / seconds, diskFullSeconds);
+            Math.max(0, confirmedBytes - trimmedBytes),
+            (confirmedBytes + base.forgotten().bytes()) / seconds,
+            diskFullSeconds);
     return new Status.Retention(
         retention.retainMillis(),
-        trimmedBytes + (run.facts().losses().isEmpty() ? 0 : bytesCutOff(copies)),
+        trimmedBytes
+            + base.forgotten().bytes()
+            + (run.facts().losses().isEmpty() ? 0 : bytesCutOff(copies)),
         trimmedMicros(),
         holds,
         holds.isEmpty() ? null : cost);

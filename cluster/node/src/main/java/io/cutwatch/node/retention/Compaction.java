@@ -37,9 +37,6 @@ final class Compaction {
   /** Making a base from so much takes well under a second. */
   private static final long SLIGHT_BYTES = 8L << 20;
 
-  /** A restart takes as long under a short retention, and so much history costs little. */
-  private static final long LEAST_PATIENCE_MILLIS = 60_000;
-
   private static final int NEW_PER_PRELUDE = 4;
   private static final int MAX_NAMED = 3;
 
@@ -56,6 +53,8 @@ final class Compaction {
 
   private final Forgetting forgetting;
   private final long goneAfterMicros;
+  private final int leastForgotten;
+  private final Farewell farewell;
   private final LongSupplier wallMicros;
   private long cutMicros;
   private boolean committed;
@@ -71,6 +70,8 @@ final class Compaction {
     ledger = parts.ledger();
     peers = parts.peers();
     plans = parts.plans();
+    leastForgotten = parts.endings().leastForgotten();
+    farewell = new Farewell(ledger, run.name(), leastForgotten);
     this.histories = histories;
     this.run = run;
     wallMicros = parts.scheduler()::wallMicros;
@@ -80,7 +81,7 @@ final class Compaction {
     newest = retention.newest();
     forgetting = Forgetting.after(retention.retainMillis());
     // A host that is away may have restarted its dead processes long ago.
-    long patienceMillis = Math.max(LEAST_PATIENCE_MILLIS, retention.retainMillis());
+    long patienceMillis = Math.max(parts.endings().leastPatienceMillis(), retention.retainMillis());
     goneAfterMicros = hostsAreHeard ? 1_000 * patienceMillis : Long.MAX_VALUE;
   }
 
@@ -147,7 +148,13 @@ final class Compaction {
     for (Address node : Stream.concat(level, own).distinct().toList()) {
       Peer.Survey survey;
       try {
-        survey = peers.at(node).survey(job, newest.number(), lastWatchId, goneAfterMicros);
+        survey =
+            peers
+                .at(node)
+                .survey(
+                    job,
+                    new Peer.SurveyTerms(
+                        newest.number(), lastWatchId, goneAfterMicros, leastForgotten));
       } catch (UncheckedIOException down) {
         continue;
       }
@@ -187,14 +194,21 @@ final class Compaction {
     var maker = new BaseMaker(from, stored, lengths, run.facts(), needs);
     boolean goesBack = !needs.stream().allMatch(each -> each.spares(last));
     if (maker.advances() && (goesBack || maker.reaches(last))) {
+      Set<Long> leaving = mayForget() ? farewell.choose(needs, from, cutMicros) : Set.of();
+      maker.forget(leaving);
       var draft = new Draft(ledger, run.name());
       Set<Long> sources = maker.write(watchIds, forgetting, draft::append);
-      draft.commit(parent.number(), newest.number(), lastWatchId, cutMicros, sources);
+      draft.commit(parent.number(), newest.number(), lastWatchId, cutMicros, sources, leaving);
       committed = true;
     } else if (goesBack) {
       return holdsOfLateWatches(needs, last);
     }
     return maker.holds();
+  }
+
+  /** A base that leaves a watch out, or that is made again for one, forgets nobody. */
+  private boolean mayForget() {
+    return newest.equals(parent) && run.watches().stream().allMatch(newest::covers);
   }
 
   /** Watches that the base was made with need nothing in its cut. */

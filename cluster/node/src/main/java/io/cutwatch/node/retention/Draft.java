@@ -40,11 +40,24 @@ final class Draft {
     }
   }
 
-  void commit(long parent, long newest, long lastWatchId, long madeMicros, Set<Long> sources) {
+  void commit(
+      long parent,
+      long newest,
+      long lastWatchId,
+      long madeMicros,
+      Set<Long> sources,
+      Set<Long> forgotten) {
     putPiece();
     submit(
         new Command.CommitBase(
-            run, id, parent, lastWatchId, madeMicros, List.copyOf(sources), newest));
+            run,
+            id,
+            parent,
+            lastWatchId,
+            madeMicros,
+            List.copyOf(sources),
+            newest,
+            List.copyOf(forgotten)));
   }
 
   private void putPiece() {

@@ -33,6 +33,18 @@ public final class Retainer implements Agent, AutoCloseable {
   private static final long LEAST_REVIEW_NANOS = 200_000_000;
   private static final long MOST_REVIEW_NANOS = 1_000_000_000;
 
+  /**
+   * What becomes of processes that have ended.
+   *
+   * @param leastPatienceMillis one is given up after this long, or after the retention if that is
+   *     longer
+   * @param leastForgotten forgetting has each checker start afresh, which fewer are not worth
+   */
+  public record Endings(long leastPatienceMillis, int leastForgotten) {
+    /** A restart takes as long under a short retention, and a minute of history costs little. */
+    public static final Endings USUAL = new Endings(60_000, 1 << 14);
+  }
+
   /** {@code background} makes the bases, and takes evidence. */
   public record Parts(
       Ledger ledger,
@@ -41,7 +53,9 @@ public final class Retainer implements Agent, AutoCloseable {
       Plans plans,
       Scheduler scheduler,
       Executor background,
-      Debugger debugger) {
+      Debugger debugger,
+      Endings endings) {
+
     /** From this node's store if it can. */
     HistorySource historiesOf(String run) {
       return (history, offset, into, length) -> {

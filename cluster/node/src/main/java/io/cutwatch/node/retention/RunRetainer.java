@@ -1,5 +1,6 @@
 package io.cutwatch.node.retention;
 
+import io.cutwatch.checker.base.Base;
 import io.cutwatch.ledger.Retention;
 import io.cutwatch.ledger.Run;
 import io.cutwatch.node.checking.Split;
@@ -29,6 +30,7 @@ final class RunRetainer {
   private final double reluctance;
 
   private long trimmedTo;
+  private long generation;
 
   RunRetainer(Retainer.Parts parts, Executor background, Lock turn, BaseAges ages) {
     this.ages = ages;
@@ -45,7 +47,12 @@ final class RunRetainer {
   void review(Run run, Retention retention, long nowMicros) {
     trims.noteProgress(retention, nowMicros);
     if (retention.oldest().number() > trimmedTo) {
-      parts.store().trim(run.name(), Bases.oldest(parts.ledger().view(), run.name()).offsets());
+      Base oldest = Bases.oldest(parts.ledger().view(), run.name());
+      if (oldest.generation() != generation) {
+        generation = oldest.generation();
+        parts.store().forget(run.name(), oldest.forgotten()::has);
+      }
+      parts.store().trim(run.name(), oldest.offsets());
       trimmedTo = retention.oldest().number();
     }
     if (run.facts().finished()) {

@@ -29,6 +29,7 @@ public final class SnapshotWriter implements AutoCloseable {
   public record Order(
       Supplier<LedgerMark> ledger,
       long pages,
+      long generation,
       Map<String, Long> watchIds,
       Snapshot snapshot,
       BooleanSupplier mayStore,
@@ -84,7 +85,11 @@ public final class SnapshotWriter implements AutoCloseable {
           () ->
               store(
                   new Manifest(
-                      current.ledger().get(), current.watchIds(), state, current.pages())));
+                      current.ledger().get(),
+                      current.watchIds(),
+                      state,
+                      current.pages(),
+                      current.generation())));
     }
     return false;
   }

@@ -8,6 +8,7 @@ import io.cutwatch.checker.base.Base;
 import io.cutwatch.ledger.LocalLedger;
 import io.cutwatch.model.Share;
 import io.cutwatch.model.WatchSpec;
+import io.cutwatch.node.peers.Peer;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
@@ -31,7 +32,7 @@ class NeedsRequestsTest {
         checker.addWatch(new WatchSpec("w" + watch, "up" + watch + "@a", null));
       }
       var requests = new NeedsRequests();
-      var answer = requests.ask(0, Long.MAX_VALUE, Long.MAX_VALUE);
+      var answer = requests.ask(new Peer.SurveyTerms(0, Long.MAX_VALUE, Long.MAX_VALUE, 1));
       int steps = 0;
       for (; !answer.isDone() && steps < 100 * WATCHES; steps++) {
         var slices = new AtomicInteger();

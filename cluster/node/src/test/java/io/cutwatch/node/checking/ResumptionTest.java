@@ -497,7 +497,7 @@ class ResumptionTest {
   private void makeBase(Node node) {
     long parent = run().retention().newest().number();
     CompletableFuture<Peer.Survey> survey =
-        node.snapshots.survey(JOB, parent, Long.MAX_VALUE, Long.MAX_VALUE);
+        node.snapshots.survey(JOB, new Peer.SurveyTerms(parent, Long.MAX_VALUE, Long.MAX_VALUE, 1));
     time.pass(Duration.ofSeconds(1));
     var maker =
         new BaseMaker(

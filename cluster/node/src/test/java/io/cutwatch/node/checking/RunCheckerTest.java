@@ -22,6 +22,7 @@ import io.cutwatch.node.Patience;
 import io.cutwatch.node.Resources;
 import io.cutwatch.node.histories.Histories;
 import io.cutwatch.node.peers.Job;
+import io.cutwatch.node.peers.Peer;
 import io.cutwatch.probe.StampKind;
 import io.cutwatch.probe.scripted.ScriptedProbe;
 import java.io.IOException;
@@ -130,7 +131,7 @@ class RunCheckerTest extends RunCheckerFixture {
     RunChecker checker = open("many", true);
     time.settle();
 
-    var survey = saved.survey(checker.job, 0, Long.MAX_VALUE, 0);
+    var survey = saved.survey(checker.job, new Peer.SurveyTerms(0, Long.MAX_VALUE, 0, 1));
     for (int step = 0; step < 50; step++) {
       time.passWithNoStep(Duration.ofMillis(100));
       checker.step(time.nanoTime());

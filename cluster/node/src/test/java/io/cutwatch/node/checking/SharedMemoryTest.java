@@ -6,6 +6,7 @@ import io.cutwatch.checker.Lead;
 import io.cutwatch.ledger.Command;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.node.peers.NodeHealth;
+import io.cutwatch.node.peers.Peer;
 import io.cutwatch.probe.StampKind;
 import io.cutwatch.probe.scripted.ScriptedProbe;
 import java.nio.ByteBuffer;
@@ -279,7 +280,7 @@ class SharedMemoryTest extends RunCheckerFixture {
   void aRunThatFitsAloneCanBeTrimmedBesideABusyOne() {
     RunChecker live = openWithKeyedWatches("live", 400);
     RunChecker retained = openWithKeyedWatches("retained", 400);
-    var survey = saved.survey(retained.job, 0, Long.MAX_VALUE, 0);
+    var survey = saved.survey(retained.job, new Peer.SurveyTerms(0, Long.MAX_VALUE, 0, 1));
 
     keepBusy(10, "live", ScriptedProbe.open("live", "a", 1, StampKind.DIRECT), live);
 
@@ -299,7 +300,8 @@ class SharedMemoryTest extends RunCheckerFixture {
     keepBusy(10, "retained", ScriptedProbe.open("retained", "a", 1, StampKind.DIRECT), retained);
 
     for (int round = 0; round < 100; round++) {
-      assertThat(surveyed.survey(retained.job, 0, Long.MAX_VALUE, 0)).isNotCancelled();
+      assertThat(surveyed.survey(retained.job, new Peer.SurveyTerms(0, Long.MAX_VALUE, 0, 1)))
+          .isNotCancelled();
       time.pass(Duration.ofMillis(25));
       while (!ledger.held.isEmpty()) {
         ledger.commitNext();

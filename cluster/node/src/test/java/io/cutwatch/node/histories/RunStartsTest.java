@@ -19,7 +19,7 @@ class RunStartsTest {
           }
         };
     try (var starts = new RunStarts(store, refusal -> {})) {
-      starts.note(List.of(run), tellTheStore).join();
+      starts.note(List.of(run), name -> 0, tellTheStore).join();
     }
   }
 }

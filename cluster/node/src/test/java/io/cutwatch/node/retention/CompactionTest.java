@@ -46,7 +46,9 @@ class CompactionTest {
       ledger.submit(new Command.StartRun("r", null, List.of(), List.of(), 1, false, 6_000L)).join();
       Run run = ledger.view().run("r");
       Scheduler clock = answering(Scheduler.class, micros::get);
-      var parts = new Retainer.Parts(ledger, null, peers, null, clock, Runnable::run, null);
+      var parts =
+          new Retainer.Parts(
+              ledger, null, peers, null, clock, Runnable::run, null, Retainer.Endings.USUAL);
       var compaction =
           new Compaction(parts, null, run, run.retention(), Long.MAX_VALUE, micros.get(), true);
 

@@ -320,7 +320,14 @@ class EvidenceTakerTest {
             new LocalDebugger.Parts(ledger, new LedgerChanges(), peers, null), UUID::randomUUID);
     var plans = new Plans(SELF, real.view(), () -> List.of(SELF));
     return new Retainer.Parts(
-        ledger, store, peers, plans, counted(Scheduler.class, scheduler), Runnable::run, debugger);
+        ledger,
+        store,
+        peers,
+        plans,
+        counted(Scheduler.class, scheduler),
+        Runnable::run,
+        debugger,
+        Retainer.Endings.USUAL);
   }
 
   private <T> T counted(Class<T> type, T target) {

@@ -135,7 +135,7 @@ class RetainerTest {
     assertThat(isTrimmed()).as("trimmed under an arming that came in time").isFalse();
 
     commit(new Command.PutBasePiece("r", 2, 0, new byte[1]));
-    commit(new Command.CommitBase("r", 2, 0, 2, MADE_MICROS, List.of(), 1L));
+    commit(new Command.CommitBase("r", 2, 0, 2, MADE_MICROS, List.of(), 1L, List.of()));
     pass(2);
 
     assertThat(isTrimmed()).isTrue();
@@ -282,7 +282,8 @@ class RetainerTest {
     var plans = new Plans(node, ledger.view(), () -> members);
     retainer =
         new Retainer(
-            new Retainer.Parts(ledger, null, peers, plans, clock, task -> tries++, null),
+            new Retainer.Parts(
+                ledger, null, peers, plans, clock, task -> tries++, null, Retainer.Endings.USUAL),
             root.resolve("ages"));
   }
 }

@@ -80,9 +80,11 @@ public final class PeerRoutes implements Routes {
     Peer.Survey survey =
         local.survey(
             job(request),
-            Routes.number(request, "base"),
-            Routes.number(request, "last_watch"),
-            Routes.number(request, "gone_after"));
+            new Peer.SurveyTerms(
+                Routes.number(request, "base"),
+                Routes.number(request, "last_watch"),
+                Routes.number(request, "gone_after"),
+                Routes.count(request, "least_forgotten", Integer.MAX_VALUE)));
     answer(request, survey == null ? new byte[0] : Codec.encode(survey));
   }
 

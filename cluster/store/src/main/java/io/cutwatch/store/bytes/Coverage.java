@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,11 +31,13 @@ public final class Coverage {
   private static final int CHANGED_AT = 3;
   private static final int COLUMNS = 4;
 
-  private final HistorySlots slots = new HistorySlots();
+  private HistorySlots slots = new HistorySlots();
   private final Map<Long, Ranges> afterHoles = new HashMap<>();
   private long[] rows = new long[COLUMNS];
   private int end;
   private long version;
+  private long layout;
+  private LongPredicate forgotten = history -> false;
 
   /** Finds or makes a history's row. It and the methods that take a row need the lock held. */
   public int row(long history) {
@@ -45,6 +48,28 @@ public final class Coverage {
       rows[row + HISTORY] = history;
     }
     return row;
+  }
+
+  /** Rises when the rows move. */
+  long layout() {
+    return layout;
+  }
+
+  /** Drops these histories, and never tells of one again, though its bytes may come again. */
+  public synchronized void forget(LongPredicate histories) {
+    forgotten = histories;
+    long[] before = Arrays.copyOf(rows, end);
+    slots = new HistorySlots();
+    rows = new long[COLUMNS];
+    end = 0;
+    layout++;
+    for (int old = 0; old < before.length; old += COLUMNS) {
+      if (!histories.test(before[old + HISTORY])) {
+        int row = row(before[old + HISTORY]);
+        System.arraycopy(before, old, rows, row, COLUMNS);
+      }
+    }
+    afterHoles.keySet().removeIf(histories::test);
   }
 
   public long lengthAt(int row) {
@@ -168,7 +193,7 @@ public final class Coverage {
   public synchronized List<Length> changedSince(long earlier) {
     List<Length> changed = new ArrayList<>();
     for (int row = 0; row < end && version > earlier; row += COLUMNS) {
-      if (rows[row + CHANGED_AT] > earlier) {
+      if (rows[row + CHANGED_AT] > earlier && !forgotten.test(rows[row + HISTORY])) {
         changed.add(at(row));
       }
     }
@@ -184,7 +209,9 @@ public final class Coverage {
   public synchronized List<Copy> copies() {
     List<Copy> copies = new ArrayList<>();
     for (int row = 0; row < end; row += COLUMNS) {
-      copies.add(new Copy(rows[row + HISTORY], rows[row + LENGTH], behindHoles(row)));
+      if (!forgotten.test(rows[row + HISTORY])) {
+        copies.add(new Copy(rows[row + HISTORY], rows[row + LENGTH], behindHoles(row)));
+      }
     }
     return copies;
   }

@@ -55,6 +55,7 @@ public final class Memtable {
 
   private long[] extents = new long[COLUMNS];
   private int extentsEnd = COLUMNS;
+  private long coverageLayout;
   private long batch;
   private long size;
 
@@ -204,6 +205,10 @@ public final class Memtable {
   }
 
   private void cover(int extent, Coverage coverage) {
+    if (coverageLayout != coverage.layout()) {
+      coverageLayout = coverage.layout();
+      Arrays.fill(rowsBySlot, 0);
+    }
     int slot = (int) extents[extent + SLOT];
     if (rowsBySlot[slot] == 0) {
       rowsBySlot[slot] = 1 + coverage.row(slots.historyAt(slot));

@@ -52,6 +52,7 @@ public final class Partition {
       SetAside setAside) {
     this.run = run;
     this.group = group;
+    coverage.forget(run.forgotten);
     recent = new RecentBytes(pool, coverage);
     segments = new Segments(disk, directories);
     files = new SegmentFiles(this, disk, limits, directories, setAside);
@@ -127,6 +128,14 @@ public final class Partition {
       }
     }
     losses.incrementAndGet();
+  }
+
+  /** Call when the run has forgotten further histories. */
+  public void forget() {
+    coverage.forget(run.forgotten);
+    readBack.bytes().forget(run.forgotten);
+    segments.forget(run.forgotten);
+    trimmed = true;
   }
 
   /** Whether bytes from this offset on lie behind a hole that lasts, and so are not kept. */

@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** What a store has of one run. Any thread may read it. */
@@ -24,12 +25,17 @@ public final class RunStorage {
   public static final String DIRECTORY_PREFIX = "run-";
   public static final String STARTS_FILE = "/starts";
 
+  private static final long BEYOND_ANY_END = Long.MAX_VALUE / 2;
+
   public final String name;
   public final String directory;
   public final Map<Integer, Partition> partitions = new ConcurrentHashMap<>();
 
   /** For each history that has been trimmed, the first byte that is kept. Replaced whole. */
   public volatile Map<Long, Long> starts = Map.of();
+
+  /** The histories that the run has lately forgotten. All of their bytes count as trimmed. */
+  public volatile LongPredicate forgotten = history -> false;
 
   /** As its file has them. For the store's thread. */
   public Map<Long, Long> filedStarts = Map.of();
@@ -68,7 +74,12 @@ public final class RunStorage {
 
   public long start(long history) {
     Map<Long, Long> all = starts;
-    return all.isEmpty() ? 0 : all.getOrDefault(history, 0L);
+    Long start = all.isEmpty() ? null : all.get(history);
+    return start != null ? start : forgotten.test(history) ? BEYOND_ANY_END : 0;
+  }
+
+  public boolean isForgotten(long history) {
+    return forgotten.test(history);
   }
 
   /** The run's starts, with those that these offsets raise. */
@@ -80,6 +91,7 @@ public final class RunStorage {
             next.put(history, offset);
           }
         });
+    next.keySet().removeIf(this::isForgotten);
     return next;
   }
 

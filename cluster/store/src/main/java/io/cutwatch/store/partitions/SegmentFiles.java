@@ -268,15 +268,18 @@ public final class SegmentFiles {
         SegmentDirectory directory = directories.of(segment);
         long all = 0;
         long trimmed = 0;
+        boolean hasForgotten = false;
         for (int i = 0; i < directory.size(); i++) {
           long before = partition.run.start(directory.histories[i]) - directory.offsets[i];
           all += directory.lengths[i];
+          hasForgotten |= partition.run.isForgotten(directory.histories[i]);
           trimmed +=
               partition.isCutOff(directory.histories[i], directory.offsets[i])
                   ? directory.lengths[i]
                   : Math.max(0, Math.min(directory.lengths[i], before));
         }
-        if (trimmed * TRIMMED_SHARE >= all) {
+        // Bytes must not outlast the memory that their history was forgotten.
+        if (trimmed * TRIMMED_SHARE >= all || hasForgotten) {
           bloated.add(segment);
         }
       } catch (DamageException e) {

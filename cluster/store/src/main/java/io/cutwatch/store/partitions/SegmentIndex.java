@@ -5,6 +5,7 @@ import io.cutwatch.store.bytes.Ranges;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongBinaryOperator;
+import java.util.function.LongPredicate;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -87,5 +88,9 @@ final class SegmentIndex {
                 entry.getValue().ranges.after(-1).stream()
                     .allMatch(
                         own -> own.to() <= firstMissing.applyAsLong(entry.getKey(), own.from())));
+  }
+
+  void forget(LongPredicate forgotten) {
+    histories.keySet().removeIf(forgotten::test);
   }
 }

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongBinaryOperator;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The segments of one partition. Any thread may read, and one at a time may change them. */
@@ -54,6 +55,10 @@ public final class Segments {
   synchronized void replace(List<Segment> next, @Nullable SegmentIndex nextIndex) {
     all = next;
     index = nextIndex == null ? index : nextIndex;
+  }
+
+  synchronized void forget(LongPredicate histories) {
+    index.forget(histories);
   }
 
   synchronized long firstMissing(long history, long from) {
