@@ -15,127 +15,193 @@ import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
+import java.util.function.LongPredicate;
 
 /**
- * The table of keys: for each flag and key, a row of 32 bytes in scratch, called its
- * <em>group</em>. That is all that a key with one interval takes. Rows lie side by side in the
- * order in which their keys came, and a hash index leads to them.
+ * The table of keys. A key has a <em>row</em> in scratch, with a <em>group</em> of three words for
+ * each flag that its {@link Columns} put there. That is all that a key with one interval takes.
+ * Rows lie side by side in the order in which their keys came, and a hash index leads to them.
  *
- * <p>A group's link leads to its <em>record</em>, which is the notes of its {@link Turns} or its
+ * <p>A group's link leads to its <em>record</em>, which is the notes of its {@link TurnList} or its
  * {@link HoldLog}. The first word there, or the link itself if there is no record, leads to its
  * <em>holders</em>: a small hash table of the processes that have a track.
  *
  * <pre>
- * group:    key's number; flag, kind of record and link; {@link Turns}; then {@link Deadlines} if
- *           the watch has those, and the key's text if it has no number
+ * row:      key's number; groups; the key's text if it has no number
+ * group:    flag, kind of record and link; {@link TurnList}; then {@link Deadlines} if
+ *           the watch has those
  * holders:  five words for {@link Succession}, whether it is crowded, table, size; made with the first track
  * table:    (timeline + 1) * 2^40 + track, or 0
  * </pre>
  */
 final class Groups {
-  private static final int NUMBER = 0;
-  private static final int LINK = 1;
-  static final int TURNS = 2;
-  static final int DEADLINES = TURNS + Turns.WORDS;
+  private static final int FIRST_GROUP = 1;
+  private static final int LINK = 0;
+  static final int TURNS = 1;
+  static final int DEADLINES = TURNS + TurnList.WORDS;
 
   private static final int CROWDED = 5;
   private static final int TABLE = 6;
   private static final int SIZE = 7;
   private static final int HOLDERS_WORDS = 8;
 
-  private static final int ADDRESS_BITS = 40;
+  static final int ADDRESS_BITS = 40;
   private static final long ADDRESS_MASK = (1L << ADDRESS_BITS) - 1;
 
-  // The kinds of record.
+  // The kinds of record. A group that is not in use has none of them.
   static final long NOTES = 1L << ADDRESS_BITS;
   static final long HOLD_LOG = 2L << ADDRESS_BITS;
 
+  private static final long NO_RECORD = 3L << ADDRESS_BITS;
+  private static final long KIND_MASK = 3L << ADDRESS_BITS;
   private static final int FLAG_SHIFT = ADDRESS_BITS + 2;
 
-  private final int text;
+  private final int groupWords;
   private final Scratch scratch;
   private final Allocator space;
+  private final Columns columns;
   private final HashIndex index;
   private long lastRemoved = NULL;
 
-  Groups(Scratch scratch, Allocator space, boolean withDeadlines) {
-    text = DEADLINES + (withDeadlines ? Deadlines.WORDS : 0);
+  // What the index is being asked for.
+  private final LongPredicate isSought = this::isSought;
+  private Column soughtColumn = new Column(0);
+  private Key soughtKey = Key.NONE;
+
+  Groups(Scratch scratch, Allocator space, Columns columns, boolean withDeadlines) {
+    groupWords = DEADLINES + (withDeadlines ? Deadlines.WORDS : 0);
     this.space = space;
     this.scratch = scratch;
+    this.columns = columns;
     index = new HashIndex(scratch);
   }
 
-  /** With the address that {@link #lookUp} gave, which may be NULL or out of date. */
-  long find(int flag, Key key, long likely) {
-    return likely > lastRemoved && is(likely, flag, key) ? likely : find(flag, key);
+  static long hash(Column column, Key key) {
+    return key.hash(column.row[0].flag);
   }
 
+  /** NULL if the flag was never raised with the key. */
   long find(int flag, Key key) {
-    return index.find(key.hash(flag), group -> is(group, flag, key));
+    Column column = columns.of(flag);
+    return inUse(findRow(column, key, NULL), column);
   }
 
-  private boolean is(long group, int flag, Key key) {
-    boolean same = scratch.get(group + NUMBER) == key.number() && flag(group) == flag;
-    // The first word of a text is its length, so no word is read that the group lacks.
+  /** {@code likely} is the address that {@link #lookUp} gave, which may be NULL or out of date. */
+  long findRow(Column column, Key key, long likely) {
+    if (likely > lastRemoved && is(likely, column, key)) {
+      return likely;
+    }
+    soughtColumn = column;
+    soughtKey = key;
+    return index.find(hash(column, key), isSought);
+  }
+
+  private boolean isSought(long row) {
+    return is(row, soughtColumn, soughtKey);
+  }
+
+  private boolean is(long row, Column column, Key key) {
+    boolean same = scratch.get(row) == key.number() && flag(row + FIRST_GROUP) == column.row[0].flag;
+    // The first word of a text is its length, so no word is read that the row lacks.
     for (int i = 0; same && i < key.wordCount(); i++) {
-      same = scratch.get(group + text + i) == key.word(i);
+      same = scratch.get(row + textAt(column) + i) == key.word(i);
     }
     return same;
   }
 
-  /** Replaces each {@link Key#hash} of a flag by its group's likely address, and loads that. */
-  void lookUp(Prefetch hashes, int keyWords) {
-    hashes.lookUpIn(index);
-    hashes.load(text + keyWords);
+  int textAt(Column column) {
+    return FIRST_GROUP + groupWords * column.row.length;
   }
 
-  long create(int flag, Key key) {
-    long group = space.allocate(Arena.GROUPS, (long) text + key.wordCount());
-    scratch.set(group + NUMBER, key.number());
-    scratch.set(
-        group + LINK, (long) Objects.checkIndex(flag, 1 << (Long.SIZE - FLAG_SHIFT)) << FLAG_SHIFT);
-    for (int i = 0; i < key.wordCount(); i++) {
-      scratch.set(group + text + i, key.word(i));
+  long group(long row, Column column) {
+    return row + FIRST_GROUP + groupWords * column.place;
+  }
+
+  /** The column's group; or NULL if the row is, or if the flag was never raised with its key. */
+  long inUse(long row, Column column) {
+    long group = group(row, column);
+    return row == NULL || (scratch.get(group + LINK) & KIND_MASK) == 0 ? NULL : group;
+  }
+
+  /** Replaces each {@link #hash} by its row's likely address, and loads so many words there. */
+  void lookUp(Prefetch hashes, int rowWords) {
+    hashes.lookUpIn(index);
+    hashes.load(rowWords);
+  }
+
+  long createRow(Column column, Key key) {
+    int text = textAt(column);
+    long row = space.allocate(Arena.GROUPS, (long) text + key.wordCount());
+    scratch.set(row, key.number());
+    for (Column each : column.row) {
+      long flag = Objects.checkIndex(each.flag, 1 << (Long.SIZE - FLAG_SHIFT));
+      scratch.set(group(row, each) + LINK, flag << FLAG_SHIFT);
     }
-    index.add(key.hash(flag), group);
+    for (int i = 0; i < key.wordCount(); i++) {
+      scratch.set(row + text + i, key.word(i));
+    }
+    index.add(hash(column, key), row);
+    return row;
+  }
+
+  /** The column's group, which is in use from now on. */
+  long use(long row, Column column) {
+    long group = group(row, column);
+    long link = scratch.get(group + LINK);
+    if ((link & KIND_MASK) == 0) {
+      scratch.set(group + LINK, link | NO_RECORD);
+    }
     return group;
   }
 
-  /** A group with the same flag and key, and no holder. Call {@link #removeOldest} on the first. */
-  long copyEmpty(long group) {
-    long copy = create(flag(group), keyOf(group));
-    for (int word = DEADLINES; word < text; word++) {
+  Column[] columnsOf(long row) {
+    return columns.of(flag(row + FIRST_GROUP)).row;
+  }
+
+  /** A row with the same key, and no group in use. Call {@link #removeOldest} on the first. */
+  long copyEmpty(long row) {
+    Column column = columnsOf(row)[0];
+    return createRow(column, keyOf(row, column));
+  }
+
+  /** Begins to use the group of another row in place of this one. It has no holder yet. */
+  long copyEmpty(long group, long otherRow) {
+    long copy = use(otherRow, columns.of(flag(group)));
+    for (int word = DEADLINES; word < groupWords; word++) {
       scratch.set(copy + word, scratch.get(group + word));
     }
     return copy;
   }
 
-  /** Of all groups, this one must have the lowest address. Returns the address after it. */
-  long removeOldest(long group) {
-    index.removeLowest(group);
-    lastRemoved = group;
-    return group + text + textWords(group);
-  }
-
-  private int textWords(long group) {
-    return scratch.get(group + NUMBER) >= 0 ? 0 : Key.wordCount(scratch.get(group + text));
+  /** Of all rows, this one must have the lowest address. Returns the address after it. */
+  long removeOldest(long row) {
+    index.removeLowest(row);
+    lastRemoved = row;
+    long text = row + textAt(columnsOf(row)[0]);
+    return text + (scratch.get(row) >= 0 ? 0 : Key.wordCount(scratch.get(text)));
   }
 
   int flag(long group) {
     return (int) (scratch.get(group + LINK) >>> FLAG_SHIFT);
   }
 
-  String key(long group) {
-    return keyOf(group).text();
+  Column column(long group) {
+    return columns.of(flag(group));
   }
 
-  private Key keyOf(long group) {
-    long number = scratch.get(group + NUMBER);
+  String key(long group) {
+    Column column = column(group);
+    return keyOf(group - group(0, column), column).text();
+  }
+
+  private Key keyOf(long row, Column column) {
+    long number = scratch.get(row);
     if (number >= 0) {
       return Key.of(number);
     }
-    long[] words = new long[textWords(group)];
-    Arrays.setAll(words, i -> scratch.get(group + text + i));
+    long text = row + textAt(column);
+    long[] words = new long[Key.wordCount(scratch.get(text))];
+    Arrays.setAll(words, i -> scratch.get(text + i));
     return Key.ofWords(words);
   }
 
@@ -145,8 +211,8 @@ final class Groups {
   }
 
   private long holdersLink(long group) {
-    long record = record(group, NOTES | HOLD_LOG);
-    return record == NULL ? group + LINK : record;
+    long link = scratch.get(group + LINK);
+    return (link & KIND_MASK) == NO_RECORD ? group + LINK : link & ADDRESS_MASK;
   }
 
   /** NULL if the group has no record of that kind. */
@@ -160,14 +226,14 @@ final class Groups {
   }
 
   private static long recordIn(long link, long kind) {
-    return (link & kind) == 0 ? NULL : link & ADDRESS_MASK;
+    return (link & KIND_MASK) == kind ? link & ADDRESS_MASK : NULL;
   }
 
   /** NULL leaves it with none. */
   void setRecord(long group, long kind, long record) {
     long holders = succession(group);
     long flag = (long) flag(group) << FLAG_SHIFT;
-    scratch.set(group + LINK, flag | (record == NULL ? holders : kind | record));
+    scratch.set(group + LINK, flag | (record == NULL ? NO_RECORD | holders : kind | record));
     if (record != NULL) {
       scratch.set(record, holders);
     }

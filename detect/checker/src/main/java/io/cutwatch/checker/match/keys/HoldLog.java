@@ -7,11 +7,11 @@ import io.cutwatch.checker.index.PackedPoint;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.match.elimination.Shard;
-import io.cutwatch.checker.match.elimination.WallLimits;
 import io.cutwatch.checker.match.elimination.WatchContext;
 import io.cutwatch.checker.match.variables.Join;
 import io.cutwatch.checker.scratch.Allocator;
 import io.cutwatch.checker.scratch.Loader;
+import io.cutwatch.checker.scratch.Prefetch;
 import io.cutwatch.checker.scratch.Saver;
 import io.cutwatch.checker.scratch.Scratch;
 import io.cutwatch.checker.scratch.Scratch.Arena;
@@ -23,27 +23,21 @@ import java.util.stream.LongStream;
 import org.agrona.collections.LongArrayList;
 
 /**
- * The intervals of a key that several processes hold at once, in the order of their rises. Such a
+ * The intervals of a key of which a watch wants three holders or more, in the order of their rises. Such a
  * <em>hold</em> takes two words beside the last one, where a track for each holder would lie all
  * over the disk. Tracks are brought up to date in batches, or when something needs them.
  *
- * <p>The newest holds are <em>listed</em>: a newcomer compares itself with those. The others are
- * <em>retired</em>. Each of them ended before the log's <em>bound</em>, which is a point on some
- * timeline, or before a listed hold began, or has expired. Where a {@link ChainCover} counts the
- * holders, any that has ended may retire.
- *
- * <p>If the watch has {@link Deadlines}, that of a hold is the latest of all that had ended with
- * it, so it can expire together with those that it stands for.
+ * <p>A {@link ChainCover} counts the holders. The newest holds are <em>listed</em>, and every open
+ * one is among them.
  *
  * <p>The methods are about the log that was last {@link #select selected}.
  *
  * <pre>
  * header:  a word for {@link Groups}, newest chunk, holds, first listed, first not in a track, open holds,
- *          {@link Clearings} seen, {@link Readers}' cover, first that it does not cover, bound, its deadline,
- *          the record of a {@link ChainCover} if its holders are counted
+ *          {@link Clearings} seen, the record of its {@link ChainCover}
  * chunk:   the chunk before, the nearest before it that may have an open hold, then holds
  * hold:    {@link PackedPoint holder and start}, or 0 if it has gone; is in a track,
- *          end (0 if open); with deadlines, its own, and a point that follows all that it stands for
+ *          end (0 if open); with deadlines, a point that follows all that it stands for
  * </pre>
  */
 final class HoldLog {
@@ -53,18 +47,13 @@ final class HoldLog {
   private static final int FIRST_PENDING = 4;
   private static final int OPEN = 5;
   private static final int CLEARINGS = 6;
-  private static final int COVER = 7;
-  private static final int FIRST_UNCOVERED = 8;
-  private static final int BOUND = 9;
-  private static final int BOUND_DEADLINE = 10;
-  private static final int CHAINS = 11;
-  static final int HEADER_WORDS = 12;
+  private static final int CHAINS = 7;
+  private static final int HEADER_WORDS = CHAINS + ChainCover.WORDS;
 
   private static final int OPEN_CHUNK_BEFORE = 1;
   private static final int FIRST_HOLD = 2;
 
-  private static final int DEADLINE = 2;
-  private static final int PREDECESSOR = 3;
+  private static final int PREDECESSOR = 2;
 
   private static final int CHUNK_SHIFT = 4;
   private static final int PER_CHUNK = 1 << CHUNK_SHIFT;
@@ -116,7 +105,7 @@ final class HoldLog {
     clearings = tracking.clearings();
     newcomer = tracking.newcomer();
     chains = new ChainCover(watch, newcomer, space, new Open());
-    holdWords = deadlines.apply() ? 4 : 2;
+    holdWords = deadlines.apply() ? 3 : 2;
   }
 
   /** False if the group has no log. */
@@ -128,23 +117,12 @@ final class HoldLog {
     }
     chunks.clear();
     count = scratch.get(header + COUNT);
-    if (isCounted()) {
-      chains.select(scratch.get(header + CHAINS));
-    }
+    chains.select(header + CHAINS);
     if (scratch.get(header + CLEARINGS) != clearings.count()) {
       scratch.set(header + CLEARINGS, clearings.count());
       endCleared();
     }
     return true;
-  }
-
-  private boolean isCounted() {
-    return scratch.get(header + CHAINS) != NULL;
-  }
-
-  private long allocateChains() {
-    scratch.set(header + CHAINS, space.allocate(Arena.NOTES, ChainCover.WORDS));
-    return scratch.get(header + CHAINS);
   }
 
   private void endCleared() {
@@ -157,24 +135,25 @@ final class HoldLog {
     }
   }
 
-  /** For a prefetch: where the newest hold of the log with this header may be. */
-  long predictNewest(long anyHeader) {
-    return inChunk(scratch.peek(anyHeader + NEWEST_CHUNK), scratch.peek(anyHeader + COUNT) - 1);
+  /** Adds the addresses that a change will need. The group may be wrong, or not in memory. */
+  void expect(long likelyGroup, Prefetch loads) {
+    long likely = groups.peekRecord(likelyGroup, Groups.HOLD_LOG);
+    if (likely != NULL) {
+      loads.add(likely);
+      loads.add(likely + HEADER_WORDS - 1);
+    }
   }
 
   /**
    * Creates and selects a log for a group whose tracks are up to date, listing the last interval of
    * each. False if there are too many.
    */
-  boolean create(long newGroup, boolean counted) {
+  boolean create(long newGroup) {
     if (groups.holders(newGroup) > MAX_LISTED / 2) {
       return false;
     }
     groups.setRecord(newGroup, Groups.HOLD_LOG, space.allocate(Arena.NOTES, HEADER_WORDS));
     select(newGroup);
-    if (counted) {
-      chains.select(allocateChains());
-    }
     if (groups.holders(group) > 0) {
       groups.forEachTrack(group, any -> true, this::listLastInterval);
     }
@@ -206,7 +185,7 @@ final class HoldLog {
   }
 
   /** Adds an open hold of a process that has none, and returns its index. */
-  long add(int holder, long start) {
+  private long add(int holder, long start) {
     if (count - scratch.get(header + FIRST_PENDING) >= MAX_PENDING) {
       enterInTracks();
     }
@@ -216,7 +195,7 @@ final class HoldLog {
   }
 
   /** Adds the newcomer. Returns true if it is in no set of so many overlapping holds. */
-  boolean addCounted(int holders) {
+  boolean addNewcomer(int holders) {
     boolean tooFew = chains.add(holders);
     setPredecessor(add(newcomer.timeline(), newcomer.start()), chains.predecessor());
     long first = firstListed();
@@ -225,7 +204,7 @@ final class HoldLog {
         moveToEnd(first);
       }
     }
-    retireBefore(first);
+    scratch.set(header + FIRST_LISTED, first);
     return tooFew;
   }
 
@@ -305,81 +284,28 @@ final class HoldLog {
 
   private void close(long hold, long time, long deadline) {
     scratch.set(hold + 1, scratch.get(hold + 1) | time);
-    setDeadline(hold, deadline);
     countOpen(-1);
-    if (isCounted()) {
-      long predecessor = deadlines.apply() ? scratch.get(hold + PREDECESSOR) : 0;
-      chains.end(scratch.get(hold), time, predecessor, deadline);
-    }
-  }
-
-  private void setDeadline(long hold, long deadline) {
-    if (deadlines.apply()) {
-      scratch.set(hold + DEADLINE, deadline);
-    }
-  }
-
-  long deadlineOf(long index) {
-    return deadlines.apply() && endOf(index) != 0
-        ? scratch.get(address(index) + DEADLINE)
-        : WallLimits.UNLIMITED;
-  }
-
-  /** As {@link Deadlines#expire}. */
-  boolean expire(long index) {
-    return deadlines.expire(group, deadlineOf(index));
+    long predecessor = deadlines.apply() ? scratch.get(hold + PREDECESSOR) : 0;
+    chains.end(scratch.get(hold), time, predecessor, deadline);
   }
 
   /** All that the hold stands for ended before this {@link PackedPoint}. */
-  void setPredecessor(long index, long point) {
+  private void setPredecessor(long index, long point) {
     if (deadlines.apply()) {
       scratch.set(address(index) + PREDECESSOR, point);
     }
   }
 
-  /**
-   * Nobody need ever follow a holder whose life is over. So each such hold expires if it can, and
-   * leaves a hold of no length at its predecessor. Returns whether any did.
-   */
-  boolean expireLives() {
-    boolean any = false;
-    for (long index = deadlines.apply() ? firstListed() : count; index < count; index++) {
-      long start = startOf(index);
-      long predecessor = scratch.get(address(index) + PREDECESSOR);
-      if (start != 0
-          && start != predecessor
-          && start != PackedPoint.of(newcomer.timeline(), newcomer.start())
-          && deadlines.expire(group, newcomer.deadlineOfLife(start))) {
-        enterInTracks();
-        countOpen(endOf(index) == 0 ? -1 : 0);
-        scratch.set(address(index), predecessor);
-        scratch.set(address(index) + 1, IN_TRACK | PackedPoint.time(predecessor));
-        setDeadline(address(index), deadlines.ofEnded(group));
-        any = true;
-      }
-    }
-    return any;
-  }
-
-  boolean hasOpen() {
+  private boolean hasOpen() {
     return scratch.get(header + OPEN) > 0;
   }
 
-  long count() {
-    return count;
-  }
-
-  long firstListed() {
+  private long firstListed() {
     return scratch.get(header + FIRST_LISTED);
   }
 
-  /** No hold before this one may be open. */
-  void retireBefore(long index) {
-    scratch.set(header + FIRST_LISTED, index);
-  }
-
   /** Makes a hold the newest, so that those after it can retire. */
-  void moveToEnd(long index) {
+  private void moveToEnd(long index) {
     long hold = address(index);
     appendCopy(hold);
     scratch.set(hold, 0);
@@ -393,48 +319,13 @@ final class HoldLog {
     }
   }
 
-  /** Whether the newcomer is too late for the holds that ended before the bound. */
-  boolean isBoundPassed() {
-    if (bound() != 0 && deadlines.expire(group, scratch.get(header + BOUND_DEADLINE))) {
-      setBound(0);
-    }
-    return bound() == 0 || newcomer.follows(bound());
-  }
-
-  /** A {@link PackedPoint} word, or 0 if no retired hold relies on it. */
-  long bound() {
-    return scratch.get(header + BOUND);
-  }
-
-  void setBound(long point) {
-    scratch.set(header + BOUND, point);
-    scratch.set(header + BOUND_DEADLINE, deadlines.ofEnded(group));
-  }
-
-  /**
-   * A {@link PackedPoint} word, or 0, that follows the bound and all before {@link
-   * #firstUncovered}.
-   */
-  long cover() {
-    return scratch.get(header + COVER);
-  }
-
-  long firstUncovered() {
-    return scratch.get(header + FIRST_UNCOVERED);
-  }
-
-  void setCover(long point, long firstUncovered) {
-    scratch.set(header + COVER, point);
-    scratch.set(header + FIRST_UNCOVERED, firstUncovered);
-  }
-
   /** A {@link PackedPoint} word, or 0 if the hold has moved. */
-  long startOf(long index) {
+  private long startOf(long index) {
     return scratch.get(address(index));
   }
 
   /** A {@link PackedPoint} word, or 0 if the hold is open or has moved. */
-  long endOf(long index) {
+  private long endOf(long index) {
     long hold = address(index);
     long start = scratch.get(hold);
     long end = PackedPoint.time(scratch.get(hold + 1));
@@ -522,16 +413,12 @@ final class HoldLog {
     groups.setRecord(to, Groups.HOLD_LOG, space.allocate(Arena.NOTES, HEADER_WORDS));
     select(to);
     Arrays.stream(holds).forEach(this::appendCopy);
-    for (int index : new int[] {FIRST_LISTED, FIRST_PENDING, FIRST_UNCOVERED}) {
+    for (int index : new int[] {FIRST_LISTED, FIRST_PENDING}) {
       scratch.set(header + index, Math.max(0, scratch.get(old + index) - first));
     }
-    // The floor is a consistent cut, so all that precedes a point below it has gone too.
-    setBound(isAbove(scratch.get(old + BOUND), floor) ? scratch.get(old + BOUND) : 0);
-    scratch.set(header + COVER, scratch.get(old + COVER));
     countOpen(scratch.get(old + OPEN));
-    if (scratch.get(old + CHAINS) != NULL) {
-      chains.moveTo(allocateChains());
-    }
+    chains.select(old + CHAINS);
+    chains.moveTo(header + CHAINS);
   }
 
   void save(Saver out) {

@@ -14,8 +14,8 @@ import org.agrona.collections.LongArrayList;
 
 /**
  * Frees the intervals of a {@link KeyIndex} that ended by the watch's floor, and the keys that this
- * leaves with none. It is an incremental copying collector: between changes it takes a few groups
- * of the old space, in the order in which they lie, and copies what is alive. A group that it has
+ * leaves with none. It is an incremental copying collector: between changes it takes a few rows
+ * of the old space, in the order in which they lie, and copies what is alive. A row that it has
  * yet to reach is used where it is, so no lookup needs a barrier.
  *
  * <p>The collector keeps what a base's prelude keeps: a rise that has no fall by the floor and, for
@@ -45,10 +45,14 @@ public final class KeyCollector {
   /** The floor has moved since the last collection began. */
   private boolean due;
 
-  /** The next group of the old space, or NULL between collections. */
+  /** The next row of the old space, or NULL between collections. */
   private long next = NULL;
 
   private long copiedWords;
+
+  // The row that is being copied, and its copy once any of it is found alive.
+  private long row;
+  private long newRow;
 
   KeyCollector(Parts parts, BitSet negated, ToLongFunction<Timeline> floor) {
     this.parts = parts;
@@ -83,8 +87,8 @@ public final class KeyCollector {
       return false;
     }
     long wordsBefore = spaces.words();
-    for (long left = most; left > 0 && next != NULL; left -= 1 + holders.size()) {
-      parts.lastMiss.moved(next, copy(next));
+    for (long left = most; left > 0 && next != NULL; ) {
+      left -= copyRow(next);
       next = spaces.firstOld(Arena.GROUPS, groups.removeOldest(next));
     }
     copiedWords += spaces.words() - wordsBefore;
@@ -94,12 +98,33 @@ public final class KeyCollector {
     return true;
   }
 
+  /** Returns about how many groups and tracks it looked at. */
+  private long copyRow(long oldRow) {
+    row = oldRow;
+    newRow = NULL;
+    long seen = 1;
+    for (Column column : groups.columnsOf(row)) {
+      long group = groups.inUse(row, column);
+      if (group != NULL) {
+        parts.lastMiss.moved(group, copy(group));
+        seen += holders.size();
+      }
+    }
+    return seen;
+  }
+
+  private long copyEmpty(long group) {
+    newRow = newRow == NULL ? groups.copyEmpty(row) : newRow;
+    return groups.copyEmpty(group, newRow);
+  }
+
   /** Returns the new group, or NULL if nothing of this one is alive. */
   private long copy(long group) {
     boolean keepsLast = negated.get(groups.flag(group));
     if (parts.log.select(group)) {
       return copyWithLog(group, keepsLast);
     }
+    turns.endCleared(group);
     listHolders(group);
     if (keepsLast || hasLiveHolder()) {
       turns.enterInTracks(group);
@@ -110,7 +135,7 @@ public final class KeyCollector {
     if (!turns.outlast(group, floor)) {
       return NULL;
     }
-    long copy = groups.copyEmpty(group);
+    long copy = copyEmpty(group);
     turns.move(group, copy, floor);
     return copy;
   }
@@ -125,7 +150,7 @@ public final class KeyCollector {
       copy = copyTracks(group, keepsLast);
     } else {
       holders.forEachOrderedLong(tracks::unlink);
-      copy = parts.log.outlasts(floor) ? groups.copyEmpty(group) : NULL;
+      copy = parts.log.outlasts(floor) ? copyEmpty(group) : NULL;
     }
     if (copy != NULL) {
       parts.log.move(copy, floor);
@@ -157,7 +182,7 @@ public final class KeyCollector {
   }
 
   private long copyTracks(long group, boolean keepsLast) {
-    long copy = groups.copyEmpty(group);
+    long copy = copyEmpty(group);
     for (int i = 0; i < holders.size(); i++) {
       long track = holders.getLong(i);
       if (keepsLast || isAlive(track)) {

@@ -25,7 +25,6 @@ import java.util.function.BiFunction;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
-import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
@@ -37,9 +36,7 @@ public final class KeyIndex {
     void enter(@Nullable Timeline process, int flag, Key key);
   }
 
-  private static final BitSet NO_FLAGS = new BitSet();
-  private static final int MAX_PREFETCHED_FLAGS = 16;
-
+  private final Columns columns;
   private final Groups groups;
   private final Tracks tracks;
   private final LastMiss lastMiss;
@@ -49,8 +46,7 @@ public final class KeyIndex {
   private final Clearings clearings;
   private final Turns turns;
   private final HoldLog log;
-  private final SharedHolds shared;
-  private final Prefetch prefetch;
+  private final Prefetch rows;
   private final Prefetch notes;
   private final Origin origin;
   private final Outages outages;
@@ -63,15 +59,6 @@ public final class KeyIndex {
   private int nextPrefetched;
   private BiFunction<List<Literal>, Long, Map<String, Long>> values = (part, start) -> Map.of();
   private Backlog backlog = (process, flag, key) -> {};
-
-  /** The flags whose holders are looked up by key. */
-  private final BitSet contested = new BitSet();
-
-  /** By flag, for those whose intervals can stay out of tracks. */
-  private final Int2ObjectHashMap<Rivalry> rivalries = new Int2ObjectHashMap<>();
-
-  /** Those flags, and all that they must overlap. */
-  private final BitSet inRivalries = new BitSet();
 
   /** Whether joins go through a process's keys. A crowded key then has tracks alone. */
   private final boolean needsShelves;
@@ -94,8 +81,9 @@ public final class KeyIndex {
     thresholds = shard.run().thresholds();
     numbering = new Numbering(shard.effort(), thresholds);
     var spaces = new SemiSpaces(shard.scratch());
-    groups = new Groups(shard.scratch(), spaces, watch.limits().setDeadlines());
-    prefetch = new Prefetch(shard.scratch());
+    columns = new Columns(plan, gated);
+    groups = new Groups(shard.scratch(), spaces, columns, watch.limits().setDeadlines());
+    rows = new Prefetch(shard.scratch());
     notes = new Prefetch(shard.scratch());
 
     needsShelves = plan.choosesKeys();
@@ -110,144 +98,139 @@ public final class KeyIndex {
     log = new HoldLog(watch, tracking);
     var parts = new KeyCollector.Parts(spaces, groups, tracks, turns, log, succession, lastMiss);
     collector = new KeyCollector(parts, negated, origin::floor);
-    contested.or(plan.contestedFlags());
-    BitSet outOfTracks = new BitSet();
-    for (int flag : plan.isLong() ? new int[0] : contested.stream().toArray()) {
-      Rivalry rivalry = gated && !plan.hasOnlyVariableKeys(flag) ? null : Rivalry.of(flag, plan);
-      if (rivalry != null) {
-        rivalries.put(flag, rivalry);
-        outOfTracks.set(flag);
-        rivalry.otherFlags().forEach(inRivalries::set);
-      }
-    }
-    inRivalries.or(outOfTracks);
-    shared = new SharedHolds(shard, plan, outOfTracks, tracking, log);
   }
 
   /** Whether, in a correct program, no {@link #raise} of the flag need return a track. */
   public boolean expectsTurns(int flag) {
-    return rivalries.containsKey(flag);
+    return columns.of(flag).hasRivals;
   }
 
   private boolean shelvesLowered(long group) {
-    return needsShelves && (groups.isCrowded(group) || !rivalries.containsKey(groups.flag(group)));
+    return needsShelves && (groups.isCrowded(group) || !groups.column(group).hasRivals);
   }
 
   /** Loads what these changes will need into the processor's cache, many misses at a time. */
   public void prefetch(List<Change> changes) {
     prefetched = changes;
     nextPrefetched = 0;
-    prefetch.clear();
-    int keyWords = 0;
+    rows.clear();
+    int rowWords = 0;
     for (int i = 0; i < changes.size(); i++) {
       Change change = changes.get(i);
-      prefetch.add(change.key().hash(change.flag()));
-      keyWords = Math.max(keyWords, change.key().wordCount());
+      Column column = columns.of(change.flag());
+      rows.add(Groups.hash(column, change.key()));
+      rowWords = Math.max(rowWords, groups.textAt(column) + change.key().wordCount());
     }
-    // A rise also looks up its key under the watch's other flags.
-    int rivalFlags = contested.cardinality();
-    BitSet others = rivalFlags > 1 && rivalFlags <= MAX_PREFETCHED_FLAGS ? contested : NO_FLAGS;
-    for (int flag = others.nextSetBit(0); flag >= 0; flag = others.nextSetBit(flag + 1)) {
-      for (int i = 0; i < changes.size(); i++) {
-        Change change = changes.get(i);
-        if (change.flag() != flag && change.raises()) {
-          prefetch.add(change.key().hash(flag));
-        }
-      }
-    }
-    groups.lookUp(prefetch, keyWords);
+    groups.lookUp(rows, rowWords);
+    notes.clear();
     for (int i = 0; i < changes.size(); i++) {
-      long note = changes.get(i).raises() ? turns.predictNote(prefetch.address(i)) : NULL;
-      if (note != NULL) {
-        notes.add(note);
+      if (rows.address(i) != NULL) {
+        expect(rows.address(i), columns.of(changes.get(i).flag()), changes.get(i).raises());
       }
     }
     notes.load(1);
-    notes.clear();
-    shared.prefetch(prefetch);
   }
 
-  private long groupOf(Change change) {
-    int count = Math.min(prefetched.size(), prefetch.size());
+  private void expect(long row, Column own, boolean raises) {
+    if (own.holdersNeeded > 0) {
+      log.expect(groups.group(row, own), notes);
+      return;
+    }
+    for (Column column : own.row) {
+      if (raises || column == own) {
+        turns.expect(groups.group(row, column), raises && column == own, notes);
+      }
+    }
+  }
+
+  private long rowOf(Change change, Column column) {
+    int count = Math.min(prefetched.size(), rows.size());
     while (nextPrefetched < count && prefetched.get(nextPrefetched).time() != change.time()) {
       nextPrefetched++;
     }
-    long likely = nextPrefetched < count ? prefetch.address(nextPrefetched++) : NULL;
-    return groups.find(change.flag(), change.key(), likely);
+    long likely = nextPrefetched < count ? rows.address(nextPrefetched++) : NULL;
+    return groups.findRow(column, change.key(), likely);
   }
 
   /** Makes this rise the newcomer. Returns its track, or NULL if it can complete no match. */
   public long raise(Change rise) {
-    int flag = rise.flag();
+    Column column = columns.of(rise.flag());
     newcomer.arrive(rise);
-    long group = groupOf(rise);
-    group = group == NULL ? groups.create(flag, rise.key()) : group;
-    if (isRepeat(rise, group)) {
-      return NULL;
-    }
-    Rivalry rivalry = rivalries.get(flag);
+    long row = rowOf(rise, column);
+    row = row == NULL ? groups.createRow(column, rise.key()) : row;
+    long group = groups.use(row, column);
     long track;
-    if (rivalry == null || shelvesLowered(group)) {
-      track = raiseInTrack(rise, group, rivalry);
-    } else if (selectLogWithRoom(group, flag)) {
-      track = raiseInLog(rise, group, rivalry);
+    if (isRepeat(group, column)) {
+      return NULL;
+    } else if (!column.hasRivals || shelvesLowered(group)) {
+      track = raiseInTrack(group, column);
+      if (track != NULL && followsAny(column.twins, row, rise.key())) {
+        succession.advance(track);
+        return NULL;
+      }
+    } else if (column.holdersNeeded > 0 && selectLogWithRoom(group)) {
+      track = raiseInLog(group, column);
     } else {
-      track = raiseInTurn(rise, group, rivalry);
+      track = takesTurn(row, column, rise.key()) ? NULL : raiseInTrack(group, column);
     }
-    if (track != NULL && inRivalries.get(flag)) {
+    if (track != NULL && column.isCompared) {
       groups.markCrowded(group);
       if (needsShelves) {
-        inRivalries.stream().forEach(each -> shelveRivals(groups.find(each, rise.key())));
+        columns.compared().forEach(each -> shelveRivals(groups.find(each.flag, rise.key())));
       }
     }
     return track;
   }
 
   /** A further thread's hold repeats the raise, and so does a probe that has forgotten the key. */
-  private boolean isRepeat(Change rise, long group) {
-    int holder = rise.timeline();
-    boolean hasLog = log.select(group);
-    if (hasLog ? log.isHeldBy(holder) : turns.isHeldBy(group, holder)) {
-      return true;
+  private boolean isRepeat(long group, Column column) {
+    if (column.holdersNeeded == 0 || !log.select(group)) {
+      return turns.isHeldByNewcomer(group);
     }
-    // Only its track has it if the key is about to get a log, or if it has expired, as under FOR.
-    boolean mayBeInTrack =
-        (!hasLog && shared.suits(rise.flag()))
-            || newcomer.isPast(newcomer.deadlineOfLife(newcomer.point()));
-    return mayBeInTrack && tracks.isUp(groups.track(group, holder));
+    // Only its track has it if it has expired, as under FOR.
+    return log.isHeldBy(newcomer.timeline())
+        || (newcomer.isPast(newcomer.deadlineOfLife(newcomer.point()))
+            && tracks.isUp(groups.track(group, newcomer.timeline())));
   }
 
-  private long raiseInTurn(Change rise, long group, Rivalry rivalry) {
-    boolean inTurn = turns.isNext(group, rivalry.withItself);
-    shared.countRise(rise.flag(), !inTurn);
-    if (inTurn && followsEach(rivalry.otherRivals, rise.key())) {
-      turns.begin(group);
-      return NULL;
+  /** Returns false, and adds no turn, unless the newcomer is shown to complete no match. */
+  private boolean takesTurn(long row, Column column, Key key) {
+    long group = groups.group(row, column);
+    boolean leads;
+    boolean passes;
+    if (column.isOfReaders(thresholds.scoreToLogHolders())) {
+      // The writers come first: who follows their last end is then known to follow the cover.
+      passes = followsAny(column.twins, row, key);
+      leads = passes && turns.isPlainlyNext(group);
+      column.countRise(turns.hasOpen(group));
+    } else {
+      leads = turns.isNext(group, column.rivalsItself);
+      passes =
+          (leads && followsEach(column.otherRivals, row, key)) || followsAny(column.twins, row, key);
+      column.countRise(!leads);
     }
-    turns.enterInTracks(group);
-    return raiseInTrack(rise, group, rivalry);
+    if (passes) {
+      turns.begin(group, leads);
+    }
+    return passes;
   }
 
-  private long raiseInTrack(Change rise, long group, @Nullable Rivalry rivalry) {
-    long track = tracks.findOrCreate(group, rise.timeline());
+  private long raiseInTrack(long group, Column column) {
+    turns.giveWay(group);
+    long track = tracks.findOrCreate(group, newcomer.timeline());
     if (tracks.isUp(track)) {
       return NULL;
     }
-    tracks.raise(track, rise.time());
-    if (contested.get(rise.flag())) {
+    tracks.raise(track, newcomer.start());
+    if (column.isContested) {
       succession.admit(track);
-    }
-    if (rivalry != null && followsAny(rivalry.otherTwins, rise.key())) {
-      // Such as a reader, among other readers, that follows the last writer.
-      succession.advance(track);
-      return NULL;
     }
     return track;
   }
 
   /** Of a match's intervals on one key, the last to rise overlaps the others, and comes here. */
   private void shelveRivals(long group) {
-    if (group == NULL || !rivalries.containsKey(groups.flag(group))) {
+    if (group == NULL || !groups.column(group).hasRivals) {
       return;
     }
     if (log.select(group)) {
@@ -266,29 +249,24 @@ public final class KeyIndex {
     succession.markIfCrowded(group);
   }
 
-  /** False if the group has no {@link HoldLog}, and is to get none. */
-  private boolean selectLogWithRoom(long group, int flag) {
+  /** False if the group has too many holders for a {@link HoldLog}. */
+  private boolean selectLogWithRoom(long group) {
     if (log.select(group)) {
       if (log.hasRoom()) {
         return true;
       }
       log.discard();
     }
-    if (!shared.suits(flag)) {
-      return false;
-    }
     turns.enterInTracks(group);
-    return log.create(group, shared.isCounted(flag));
+    return log.create(group);
   }
 
-  private long raiseInLog(Change rise, long group, Rivalry rivalry) {
-    boolean followsWriters = followsAny(rivalry.otherTwins, rise.key());
-    log.select(group);
-    if (shared.add(group, rise.flag()) || followsWriters) {
+  private long raiseInLog(long group, Column column) {
+    if (log.addNewcomer(column.holdersNeeded) && deadlines.arePassed(group)) {
       return NULL;
     }
     log.enterInTracks();
-    return groups.track(group, rise.timeline());
+    return groups.track(group, newcomer.timeline());
   }
 
   private void enterInTracks(long group) {
@@ -300,24 +278,24 @@ public final class KeyIndex {
   }
 
   /** Whether the newcomer, which is of another flag, follows the ends of all other holders. */
-  private boolean followsHolders(int flag, Key key) {
-    long group = groups.find(flag, key);
+  private boolean followsHolders(Column column, long ownRow, Key key) {
+    long group = groups.inUse(groups.findRow(column, key, ownRow), column);
     return group == NULL
-        || (log.select(group) ? shared.areAllFollowed(group) : turns.followsOthers(group));
+        || (!(column.holdersNeeded > 0 && log.select(group)) && turns.followsOthers(group));
   }
 
-  private boolean followsAny(int[] flags, Key key) {
-    for (int flag : flags) {
-      if (followsHolders(flag, key)) {
+  private boolean followsAny(Column[] others, long ownRow, Key key) {
+    for (Column other : others) {
+      if (followsHolders(other, ownRow, key)) {
         return true;
       }
     }
     return false;
   }
 
-  private boolean followsEach(int[] flags, Key key) {
-    for (int flag : flags) {
-      if (!followsHolders(flag, key)) {
+  private boolean followsEach(Column[] others, long ownRow, Key key) {
+    for (Column other : others) {
+      if (!followsHolders(other, ownRow, key)) {
         return false;
       }
     }
@@ -327,13 +305,15 @@ public final class KeyIndex {
   /** Tells {@code fell} of the track, if it was up. */
   public void lower(Change fall, LongConsumer fell) {
     int process = fall.timeline();
-    long group = groupOf(fall);
+    Column column = columns.of(fall.flag());
+    long group = groups.inUse(rowOf(fall, column), column);
     if (group == NULL) {
       return;
     }
     long time = fall.time();
     long deadline = deadlines.end(group, fall.wall());
-    if (!(log.select(group) ? log.end(process, time, deadline) : turns.end(group, process, time))) {
+    boolean hasLog = column.holdersNeeded > 0 && log.select(group);
+    if (!(hasLog ? log.end(process, time, deadline) : turns.end(group, process, time))) {
       long track = groups.track(group, process);
       if (tracks.isUp(track)) {
         tracks.toggle(track, time, deadline);
@@ -353,14 +333,12 @@ public final class KeyIndex {
 
   /** False only if the key has never had enough holders at once for a match. */
   private boolean mayHaveEnoughHolders(long group, int flag) {
-    Rivalry rivalry = rivalries.get(flag);
-    return group != NULL
-        && (rivalry == null || !rivalry.isOnlyWithItself() || groups.isCrowded(group));
+    return group != NULL && (!columns.of(flag).rivalsOnlyItself() || groups.isCrowded(group));
   }
 
   /** Whether a rise may be compared with the flag's other holders, so that none can be put off. */
   public boolean comparesHoldersOf(int flag) {
-    return inRivalries.get(flag);
+    return columns.of(flag).isCompared;
   }
 
   public void beforeUse(Backlog kept) {
@@ -374,10 +352,10 @@ public final class KeyIndex {
 
   /** The start is a {@link PackedPoint}. An end of 0 leaves it open. */
   public void addInterval(int flag, Key key, long start, long end, long deadline) {
-    long group = groups.find(flag, key);
-    long track =
-        tracks.findOrCreate(
-            group == NULL ? groups.create(flag, key) : group, PackedPoint.timeline(start));
+    Column column = columns.of(flag);
+    long row = groups.findRow(column, key, NULL);
+    long group = groups.use(row == NULL ? groups.createRow(column, key) : row, column);
+    long track = tracks.findOrCreate(group, PackedPoint.timeline(start));
     // The rise of a flag that is up is no event.
     if (!tracks.isUp(track) && tracks.lastTime(track) <= PackedPoint.time(start)) {
       tracks.addInterval(track, PackedPoint.time(start), end, deadline);
@@ -412,7 +390,7 @@ public final class KeyIndex {
     }
     enterInTracks(group);
     BitSet done = settled.timelines;
-    if (!settled.cover(groups, group) && !shared.forEachRival(group, done, action)) {
+    if (!settled.cover(groups, group)) {
       succession.forEachRival(group, timeline -> !done.get(timeline), action);
     }
   }

@@ -71,6 +71,11 @@ public final class Newcomer {
     return isHidden(timeline, time) || handoffs.followsInTime(process, start, timeline, time);
   }
 
+  /** As {@link Handoffs#isKnown}. */
+  boolean isKnownToFollow(int timeline, long time) {
+    return timeline == process || (time < start && handoffs.isKnown(process, start, timeline, time));
+  }
+
   public boolean isHidden(long point) {
     return isHidden(PackedPoint.timeline(point), PackedPoint.time(point));
   }

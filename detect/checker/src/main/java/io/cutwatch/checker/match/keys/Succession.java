@@ -187,17 +187,21 @@ public final class Succession {
     }
   }
 
-  /** Whether a few questions show that the newcomer is too late for every holder. */
-  boolean followsAll(long group) {
+  /** Whether the newcomer is too late for every holder. Only a patient one asks more than a few. */
+  boolean followsAll(long group, boolean isPatient) {
     if (groups.holders(group) == 0) {
       return true;
     }
     long first = scratch.get(word(group, FIRST_ACTIVE));
     int count = 0;
     for (long active = first; active != END; active = scratch.get(active + Tracks.SUCCESSION)) {
-      if (++count > MAX_ASKED || (tracks.isUp(active) && !expire(group, active))) {
+      if ((++count > MAX_ASKED && !isPatient) || (tracks.isUp(active) && !expire(group, active))) {
         return false;
       }
+    }
+    if (count > MAX_ASKED) {
+      effort.spend(count);
+      markStale(group, VISITED_IN_VAIN);
     }
     for (long active = first; active != END; active = scratch.get(active + Tracks.SUCCESSION)) {
       if (!expire(group, active) && !isFollowed(active)) {
@@ -209,7 +213,7 @@ public final class Succession {
 
   /** If so, each turn's track must be admitted, and none left as the only one. */
   boolean lags(long group) {
-    return lag(group) > 0;
+    return groups.holders(group) > 0 && lag(group) > 0;
   }
 
   /**

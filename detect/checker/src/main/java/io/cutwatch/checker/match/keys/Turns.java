@@ -2,299 +2,327 @@ package io.cutwatch.checker.match.keys;
 
 import static io.cutwatch.checker.scratch.Scratch.NULL;
 
+import io.cutwatch.checker.index.Effort;
 import io.cutwatch.checker.index.PackedPoint;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.match.elimination.Shard;
-import io.cutwatch.checker.scratch.Allocator;
-import io.cutwatch.checker.scratch.Scratch;
-import io.cutwatch.checker.scratch.Scratch.Arena;
-import io.cutwatch.history.HistoryDecoder;
+import io.cutwatch.checker.scratch.Prefetch;
 import java.util.Arrays;
 import java.util.function.ToLongFunction;
 
 /**
- * The intervals of a key whose holders are taking strict turns, before they go into tracks.
+ * The intervals of a key that can be in no match yet, before they go into tracks. Those lie all
+ * over the disk, and are brought up to date in batches, or when something needs them.
  *
- * <p>A watch for two holders of one key, by one flag or two, cannot match such an interval yet. So
- * the latest turn is kept in the key's group, earlier ones take a word each in its notes, and full
- * notes move to a chunk that is written in order. Tracks, which lie all over the disk, are brought
- * up to date in batches, or when something needs them.
- *
- * <pre>
- * in the group:    {@link PackedPoint latest holder and start}; turns so far, and its end (0 if open)
- * notes or chunk:  a word for {@link Groups}, earlier turns, the chunk before
- * earlier turn:    holder, length, time from its end to the next start
- * </pre>
+ * <p>A turn <em>leads</em> if it began too late for all earlier ones, those in tracks included. So
+ * a newcomer asks about the turns only back to one that leads: just the latest, where holders take
+ * strict turns. Readers need not lead. A writer that follows them all <em>covers</em> them with its
+ * start, and whoever follows that start asks no more about them.
  */
 final class Turns {
-  static final int WORDS = 2;
-  private static final int LATEST = Groups.TURNS;
-  private static final int COUNT_AND_END = Groups.TURNS + 1;
+  /** A newcomer asks about so many turns of its own flag, to see whether it leads. */
+  private static final int MAX_OWN_ASKED = 8;
 
-  private static final int PER_CHUNK = 14;
-  private static final int CHUNK_BEFORE = 1 + PER_CHUNK;
-  private static final int CHUNK_WORDS = CHUNK_BEFORE + 1;
+  /** Open turns go into tracks once they lie among so many that have ended, and four for each. */
+  private static final int MAX_PASSED = 32;
 
-  /** Most keys that repeat at all do so once or twice, so their first notes are short. */
-  private static final int PER_SHORT_NOTES = 3;
+  /** In place of an end, so that it is sorted last. */
+  private static final long OPEN = PackedPoint.time(-1);
 
-  /** A turn that does not fit these goes straight into its track. */
-  private static final int PAUSE_BITS = 28;
-
-  private static final int LENGTH_BITS = HistoryDecoder.TIME_BITS - PAUSE_BITS;
-
-  /** A holder that follows only on the wall clock may start at an earlier Lamport time. */
-  private static final long LEAST_PAUSE = -(1L << (PAUSE_BITS - 1));
-
-  /** Bounds the work that an overlap has to catch up on. */
-  private static final int MAX_NOTED = 4096;
+  private enum Asker {
+    HOLDER,
+    READER,
+    RIVAL
+  }
 
   private final RunIndex run;
-  private final Scratch scratch;
-  private final Allocator space;
+  private final Effort effort;
   private final Groups groups;
   private final Tracks tracks;
   private final Succession succession;
   private final Deadlines deadlines;
   private final Clearings clearings;
   private final Newcomer newcomer;
+  private final TurnList turn;
 
   Turns(Shard shard, Tracking tracking) {
     run = shard.run();
-    scratch = shard.scratch();
-    space = tracking.space();
+    effort = shard.effort();
     groups = tracking.groups();
     tracks = tracking.tracks();
     succession = tracking.succession();
     deadlines = tracking.deadlines();
     clearings = tracking.clearings();
     newcomer = tracking.newcomer();
+    turn = new TurnList(shard.scratch(), tracking.space(), groups);
+  }
+
+  void expect(long group, boolean adds, Prefetch loads) {
+    turn.expect(group, adds, loads);
   }
 
   /**
-   * Whether the newcomer is too late for every earlier holder.
+   * Whether the newcomer would lead.
    *
-   * @param rivals whether an overlap with one of them could have been a match
+   * @param rivals whether an overlap with an earlier holder could have been a match
    */
   boolean isNext(long group, boolean rivals) {
-    if (count(group) == 0) {
-      return succession.followsAll(group);
-    }
-    int holder = latestHolder(group);
-    long end = latestEnd(group);
-    if (end == 0 && newcomer.isPast(newcomer.deadlineOfLife(scratch.get(group + LATEST)))) {
-      if (rivals) {
-        newcomer.missed(group, holder, PackedPoint.time(scratch.get(group + LATEST)));
-      }
-      // Nobody has heard from the dead holder, so the newcomer must follow the one before.
-      enterInTracks(group);
-      return succession.followsAll(group);
-    }
-    boolean next =
-        end != 0
-            && deadlines.arePassed(group)
-            && (deadlines.expire(group, deadlines.ofEnded(group)) || newcomer.follows(holder, end));
-    if (next && rivals) {
-      newcomer.missed(group, holder, end);
-    }
-    return next;
+    return followsAll(group, Asker.HOLDER, rivals);
+  }
+
+  /** The same, but false unless that takes no search. */
+  boolean isPlainlyNext(long group) {
+    return followsAll(group, Asker.READER, false);
   }
 
   /** The same for a newcomer of another flag, whose own process does not count. */
   boolean followsOthers(long group) {
-    boolean isLatest = count(group) > 0 && latestHolder(group) == newcomer.timeline();
-    return isLatest ? deadlines.arePassed(group) : isNext(group, true);
+    endCleared(group);
+    return followsAll(group, Asker.RIVAL, true);
   }
 
-  /** For a newcomer that {@link #isNext}. */
-  void begin(long group) {
-    int count = count(group);
-    if (count > 0 && !(count < MAX_NOTED && noteLatest(group, count - 1, newcomer.start()))) {
-      enterInTracks(group);
-      count = 0;
+  private boolean followsAll(long group, Asker asker, boolean rivals) {
+    if (!deadlines.arePassed(group)) {
+      return false;
     }
-    scratch.set(group + LATEST, PackedPoint.of(newcomer.timeline(), newcomer.start()));
-    scratch.set(group + COUNT_AND_END, PackedPoint.of(count + 1, 0));
+    if (turn.toLatest(group) && turn.leads && turn.end != 0) {
+      return followsTurn(group, asker, rivals);
+    }
+    return followsCrowd(group, asker, rivals);
+  }
+
+  private boolean followsTurn(long group, Asker asker, boolean rivals) {
+    int holder = turn.holder;
+    long end = turn.end;
+    boolean follows =
+        (deadlines.apply() && deadlines.expire(group, deadlines.ofEnded(group)))
+            || (asker == Asker.READER
+                ? newcomer.isKnownToFollow(holder, end)
+                : newcomer.follows(holder, end));
+    if (follows && rivals) {
+      newcomer.missed(group, holder, end);
+    }
+    return follows;
+  }
+
+  private boolean followsCrowd(long group, Asker asker, boolean rivals) {
+    if (isHeld(group, asker, rivals)) {
+      return false;
+    }
+    boolean isRival = asker == Asker.RIVAL;
+    turn.toLatest(group);
+    int count = turn.count();
+    int least =
+        isRival || newcomer.isPast(deadlines.ofEnded(group)) ? 0 : count - MAX_OWN_ASKED;
+    long cover = turn.cover();
+    int covered = cover == 0 ? -1 : turn.covered();
+    int coveredNow = count;
+    int left = count;
+    boolean isDone = false;
+    while (!isDone && !(left == covered && newcomer.plainlyFollows(cover))) {
+      if (left == 0) {
+        return followsTracks(group, asker, coveredNow);
+      }
+      if (left-- < count) {
+        turn.toEarlier();
+      }
+      effort.spend(1);
+      if (turn.end == 0) {
+        coveredNow = left;
+      } else if (left < least || !followsTurn(group, asker, rivals)) {
+        return false;
+      }
+      isDone = turn.leads;
+    }
+    if (isRival && coveredNow > left + (isDone ? 1 : 0)) {
+      turn.setCover(newcomer.point(), coveredNow);
+    }
+    return true;
+  }
+
+  private boolean followsTracks(long group, Asker asker, int covered) {
+    boolean hasTracks = groups.holders(group) > 0;
+    if (hasTracks && (asker == Asker.READER || !succession.followsAll(group, asker == Asker.RIVAL))) {
+      return false;
+    }
+    if (asker == Asker.RIVAL && (hasTracks || covered > 1)) {
+      turn.setCover(newcomer.point(), covered);
+    }
+    return true;
+  }
+
+  /** Whether another process has a turn open. That of a dead one can expire, but only in a track. */
+  private boolean isHeld(long group, Asker asker, boolean rivals) {
+    for (boolean found = turn.toLatestOpen(group); found; found = turn.toEarlierOpen()) {
+      if (asker == Asker.READER) {
+        return true;
+      }
+      if (turn.holder != newcomer.timeline()) {
+        if (!newcomer.isPast(newcomer.deadlineOfLife(turn.point()))) {
+          return true;
+        }
+        if (rivals) {
+          newcomer.missed(group, turn.holder, turn.start);
+        }
+        enterInTracks(group);
+        return false;
+      }
+    }
+    return false;
+  }
+
+  boolean hasOpen(long group) {
+    return turn.toLatestOpen(group);
+  }
+
+  /** For a newcomer that can complete no match. */
+  void begin(long group, boolean leads) {
+    if (!turn.add(group, newcomer.point(), 0, leads)) {
+      enterInTracks(group);
+      turn.add(group, newcomer.point(), 0, leads);
+    }
     deadlines.beginTurn(group);
   }
 
-  /** The address at which {@link #begin} would note the latest turn, or NULL. */
-  long predictNote(long group) {
-    long notes = groups.peekRecord(group, Groups.NOTES);
-    return notes == NULL
-        ? NULL
-        : notes + 1 + (PackedPoint.timeline(scratch.peek(group + COUNT_AND_END)) - 1) % PER_CHUNK;
-  }
-
-  /** Ends the latest turn, and returns true, if that is this holder's. */
+  /** Ends the holder's turn. If it returns false, the holder's track may be up. */
   boolean end(long group, int holder, long time) {
-    if (count(group) == 0 || latestHolder(group) != holder) {
+    if (!toOpenOf(group, holder)) {
       return false;
     }
-    if (latestEnd(group) == 0) {
-      scratch.set(group + COUNT_AND_END, scratch.get(group + COUNT_AND_END) | time);
+    boolean fits = turn.end(time);
+    if (!fits) {
+      enterInTracks(group);
     }
-    return true;
+    return fits;
   }
 
-  boolean isHeldBy(long group, int holder) {
-    return count(group) > 0 && latestHolder(group) == holder && latestEnd(group) == 0;
+  /** Whether the newcomer's process holds the key already, here or in its track. */
+  boolean isHeldByNewcomer(long group) {
+    int holder = newcomer.timeline();
+    if (toOpenOf(group, holder)) {
+      return true;
+    }
+    // A turn that leads leaves a track up only if that has expired, as under FOR.
+    boolean mayBeUp =
+        !turn.anyLeads()
+            || (deadlines.apply() && newcomer.isPast(newcomer.deadlineOfLife(newcomer.point())));
+    return mayBeUp && tracks.isUp(groups.track(group, holder));
   }
 
-  private int count(long group) {
-    return PackedPoint.timeline(scratch.get(group + COUNT_AND_END));
+  private boolean toOpenOf(long group, int holder) {
+    endCleared(group);
+    boolean found = turn.toLatestOpen(group);
+    while (found && turn.holder != holder) {
+      found = turn.toEarlierOpen();
+    }
+    if (turn.passed() > MAX_PASSED && turn.passed() > MAX_PASSED + 4 * turn.openNoted()) {
+      enterInTracks(group);
+      return turn.toLatestOpen(group);
+    }
+    return found;
   }
 
-  private int latestHolder(long group) {
-    return PackedPoint.timeline(scratch.get(group + LATEST));
+  /** An open turn learns of a restart or a gap only when its key is next used. */
+  void endCleared(long group) {
+    boolean found = clearings.count() > 0 && turn.toLatestOpen(group);
+    for (; found; found = turn.toEarlierOpen()) {
+      long cleared = clearedAt(group, turn.point());
+      if (cleared != 0 && !turn.end(cleared)) {
+        enterInTracks(group);
+        return;
+      }
+    }
   }
 
-  private long latestEnd(long group) {
-    long word = scratch.get(group + COUNT_AND_END);
-    long latest = scratch.get(group + LATEST);
-    long cleared = PackedPoint.time(word) == 0 ? clearings.firstAfter(latest) : 0;
+  private long clearedAt(long group, long start) {
+    long cleared = clearings.firstAfter(start);
     if (cleared != 0) {
-      scratch.set(group + COUNT_AND_END, word | cleared);
-      deadlines.end(group, clearings.lastWall(latest));
+      deadlines.end(group, clearings.lastWall(start));
     }
-    return PackedPoint.time(word) | cleared;
+    return cleared;
   }
 
-  /** Makes the latest turn the earlier one of this number, and returns true, if it fits a word. */
-  private boolean noteLatest(long group, int number, long nextStart) {
-    long latest = scratch.get(group + LATEST);
-    long end = latestEnd(group);
-    long length = end - PackedPoint.time(latest);
-    long pause = nextStart - end - LEAST_PAUSE;
-    if (length >>> LENGTH_BITS != 0 || pause >>> PAUSE_BITS != 0) {
-      return false;
-    }
-    scratch.set(
-        notesWithRoom(group, number) + 1 + number % PER_CHUNK,
-        PackedPoint.of(PackedPoint.timeline(latest), length << PAUSE_BITS | pause));
-    return true;
+  /** Call before a rise goes straight into one of the group's tracks. */
+  void giveWay(long group) {
+    enterInTracks(group);
+    turn.toLatest(group);
+    turn.setCover(0, 0);
   }
 
-  private long notesWithRoom(long group, int number) {
-    long notes = groups.record(group, Groups.NOTES);
-    if (notes == NULL || number == PER_SHORT_NOTES) {
-      long longer = space.allocate(Arena.NOTES, notes == NULL ? 1 + PER_SHORT_NOTES : CHUNK_WORDS);
-      copy(notes + 1, longer + 1, number);
-      groups.setRecord(group, Groups.NOTES, longer);
-      return longer;
+  /** Brings the group's tracks up to date. */
+  void enterInTracks(long group) {
+    if (group == NULL || turn.count(group) == 0) {
+      return;
     }
-    if (number > 0 && number % PER_CHUNK == 0) {
-      long chunk = space.allocate(Arena.TURNS, CHUNK_WORDS);
-      copy(notes, chunk, CHUNK_WORDS);
-      scratch.set(notes + CHUNK_BEFORE, chunk);
+    TurnList.Copy all = turn.copy(group);
+    long[] ends = all.ends();
+    int last = ends.length - 1;
+    for (int i = 0; i <= last; i++) {
+      ends[i] = ends[i] == 0 ? clearedAt(group, all.starts()[i]) : ends[i];
     }
-    return notes;
+    long deadline =
+        all.leading().get(last) ? deadlines.ofEndedBeforeTurn(group) : deadlines.ofEnded(group);
+    // A rise that overlaps the last turn that leads may still follow the end of the one before.
+    int barrier = all.leading().previousSetBit(Math.max(0, all.leading().length() - 1) - 1);
+    barrier = succession.lags(group) ? -1 : barrier;
+    if (barrier >= 0) {
+      int holder = PackedPoint.timeline(all.starts()[barrier]);
+      enter(group, all, 0, barrier + 1, deadline, false);
+      succession.leaveOnly(groups.track(group, holder), ends[barrier]);
+    }
+    enter(group, all, barrier + 1, last, deadline, true);
+    enter(group, all, last, last + 1, deadlines.ofEnded(group), true);
+    turn.clear(group);
   }
 
-  private void copy(long from, long to, int words) {
-    for (int word = 0; word < words; word++) {
-      scratch.set(to + word, scratch.get(from + word));
+  private void enter(long group, TurnList.Copy all, int from, int to, long deadline, boolean admit) {
+    long[] starts = Arrays.copyOfRange(all.starts(), from, to);
+    long[] ends = new long[starts.length];
+    for (int i = 0; i < ends.length; i++) {
+      long end = all.ends()[from + i];
+      ends[i] = PackedPoint.of(PackedPoint.timeline(starts[i]), end == 0 ? OPEN : end);
     }
-  }
-
-  /** Brings the group's tracks up to date, and returns whether they were not. */
-  boolean enterInTracks(long group) {
-    int count = group == NULL ? 0 : count(group);
-    if (count == 0) {
-      return false;
-    }
-    long[] starts = new long[count];
-    long[] ends = new long[count];
-    readTurns(group, starts, ends);
-    int last = count - 1;
-    if (last > 0) {
-      enterEarlier(group, starts, ends, last);
-    }
-    long track = tracks.findOrCreate(group, PackedPoint.timeline(starts[last]));
-    tracks.addInterval(
-        track,
-        PackedPoint.time(starts[last]),
-        PackedPoint.time(ends[last]),
-        deadlines.ofEnded(group));
-    succession.admit(track);
-    scratch.set(group + COUNT_AND_END, 0);
-    return true;
-  }
-
-  private void enterEarlier(long group, long[] starts, long[] ends, int count) {
-    long lastEnd = ends[count - 1];
-    long deadline = deadlines.ofEndedBeforeTurn(group);
     // By holder and then by time, so that each track is fetched once.
-    Arrays.sort(starts, 0, count);
-    Arrays.sort(ends, 0, count);
+    Arrays.sort(starts);
+    Arrays.sort(ends);
     long track = NULL;
-    for (int i = 0; i < count; i++) {
+    for (int i = 0; i < starts.length; i++) {
       int holder = PackedPoint.timeline(starts[i]);
       if (i == 0 || holder != PackedPoint.timeline(starts[i - 1])) {
         track = tracks.findOrCreate(group, holder);
-        if (succession.lags(group)) {
+        if (admit) {
           succession.admit(track);
         }
       }
-      tracks.addInterval(track, PackedPoint.time(starts[i]), PackedPoint.time(ends[i]), deadline);
-    }
-    if (!succession.lags(group)) {
-      succession.leaveOnly(
-          groups.track(group, PackedPoint.timeline(lastEnd)), PackedPoint.time(lastEnd));
-    }
-  }
-
-  /** Both are {@link PackedPoint} words. */
-  private void readTurns(long group, long[] starts, long[] ends) {
-    int last = starts.length - 1;
-    starts[last] = scratch.get(group + LATEST);
-    ends[last] = PackedPoint.of(latestHolder(group), latestEnd(group));
-    long chunk = groups.record(group, Groups.NOTES);
-    for (int i = last - 1; i >= 0; i--) {
-      long turn = scratch.get(chunk + 1 + i % PER_CHUNK);
-      long pause = LEAST_PAUSE + (turn & ((1L << PAUSE_BITS) - 1));
-      ends[i] = PackedPoint.of(PackedPoint.timeline(turn), PackedPoint.time(starts[i + 1]) - pause);
-      starts[i] = ends[i] - (PackedPoint.time(turn) >>> PAUSE_BITS);
-      if (i > 0 && i % PER_CHUNK == 0) {
-        chunk = scratch.get(chunk + CHUNK_BEFORE);
-      }
+      long end = PackedPoint.time(ends[i]);
+      tracks.addInterval(track, PackedPoint.time(starts[i]), end == OPEN ? 0 : end, deadline);
     }
   }
 
   /** Whether the group has a turn that may not have ended by its holder's floor. */
   boolean outlast(long group, ToLongFunction<Timeline> floor) {
-    int count = count(group);
-    if (count > 1 && deadlines.apply()) {
-      long[] ends = new long[count];
-      readTurns(group, new long[count], ends);
-      return Arrays.stream(ends).anyMatch(end -> outlasts(end, floor));
+    boolean more = turn.toLatest(group);
+    while (more && !outlasts(turn.point(), turn.end, floor)) {
+      // The floor is a consistent cut, so it has all that an end in it follows.
+      more = (!turn.leads || deadlines.apply()) && turn.toEarlier();
     }
-    // The floor is a consistent cut, so it has all that an end in it follows.
-    return count > 0 && outlasts(PackedPoint.of(latestHolder(group), latestEnd(group)), floor);
+    return more;
   }
 
-  private boolean outlasts(long end, ToLongFunction<Timeline> floor) {
-    long time = PackedPoint.time(end);
-    return time == 0 || time > floor.applyAsLong(run.numbered(PackedPoint.timeline(end)));
+  private boolean outlasts(long start, long end, ToLongFunction<Timeline> floor) {
+    return end == 0 || end > floor.applyAsLong(run.numbered(PackedPoint.timeline(start)));
   }
 
   /** Moves the turns to a new group, from the first that {@link #outlast}s the floor. */
   void move(long group, long to, ToLongFunction<Timeline> floor) {
-    int count = count(group);
-    long[] starts = new long[count];
-    long[] ends = new long[count];
-    readTurns(group, starts, ends);
+    TurnList.Copy all = turn.copy(group);
     int first = 0;
-    while (!outlasts(ends[first], floor)) {
+    while (!outlasts(all.starts()[first], all.ends()[first], floor)) {
       first++;
     }
-    for (int i = first; i < count; i++) {
-      if (i > first) {
-        noteLatest(to, i - first - 1, PackedPoint.time(starts[i]));
-      }
-      scratch.set(to + LATEST, starts[i]);
-      scratch.set(to + COUNT_AND_END, PackedPoint.of(i + 1 - first, PackedPoint.time(ends[i])));
+    for (int i = first; i < all.starts().length; i++) {
+      turn.add(to, all.starts()[i], all.ends()[i], all.leading().get(i));
     }
   }
 }
