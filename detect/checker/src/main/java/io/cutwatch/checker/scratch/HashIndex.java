@@ -21,9 +21,9 @@ public final class HashIndex {
   private static final int SLOTS_MOVED_PER_ADDITION = 16;
 
   private static final long TOMBSTONE = 1;
+  private static final LongPredicate ANY = value -> true;
 
   private final Scratch scratch;
-  private final LongPredicate isRemoved = this::isRemoved;
 
   /** Null until the first addition. */
   private @Nullable HashTable table;
@@ -56,19 +56,27 @@ public final class HashIndex {
     return in == null ? NULL : in.seek(hash, test);
   }
 
-  private boolean isRemoved(long value) {
+  boolean isRemoved(long value) {
     return value >= TOMBSTONE && value < removedBelow;
   }
 
-  /**
-   * Replaces so many hashes by what {@link #find} most likely gives, or by NULL. It reads no page
-   * from disk. The other two arrays are for its own use.
-   */
-  void peekAll(long[] hashes, int count, long[] places, long[] words) {
-    if (table == null) {
-      Arrays.fill(hashes, 0, count, NULL);
-    } else {
-      table.peekAll(hashes, count, places, words);
+  /** No lower value from 0 up is in the table. */
+  long leastPresent() {
+    return Math.max(TOMBSTONE, removedBelow);
+  }
+
+  /** Some value under this hash, or {@link Scratch#NULL} if there is none. */
+  public long findAny(long hash) {
+    return find(hash, ANY);
+  }
+
+  /** Loads the slots of so many hashes. The other two arrays are for its own use. */
+  void loadAhead(long[] hashes, int count, long[] places, long[] words) {
+    if (table != null) {
+      table.loadAhead(hashes, count, places, words);
+    }
+    if (old != null) {
+      old.loadAhead(hashes, count, places, words);
     }
   }
 
@@ -77,7 +85,7 @@ public final class HashIndex {
       old = table;
       oldSlotsMoved = 0;
       table =
-          HashTable.allocate(scratch, old == null ? FIRST_BITS : bitsAfter(old.bits), isRemoved);
+          HashTable.allocate(scratch, old == null ? FIRST_BITS : bitsAfter(old.bits), this);
       used = 0;
     }
     size++;
@@ -143,6 +151,6 @@ public final class HashIndex {
   }
 
   private @Nullable HashTable loadTable(int bits, long address) {
-    return address == NULL ? null : new HashTable(scratch, bits, address, isRemoved);
+    return address == NULL ? null : new HashTable(scratch, bits, address, this);
   }
 }

@@ -29,22 +29,27 @@ final class HashTable {
   /** An inbox is emptied when a new entry would lie further from its home, at about 80% full. */
   private static final int MAX_INBOX_PROBES = 48;
 
-  private static final long UNDECIDED = -1;
+
+  private static final int NEAR_WORDS = 6;
+
+  /** Any would do. */
+  private static final long NO_HASH = 1;
 
   final int bits;
   final long address;
   private final Scratch scratch;
-  private final LongPredicate isRemoved;
+  private final HashIndex owner;
+  private long seen;
 
-  HashTable(Scratch scratch, int bits, long address, LongPredicate isRemoved) {
+  HashTable(Scratch scratch, int bits, long address, HashIndex owner) {
     this.scratch = scratch;
     this.bits = bits;
     this.address = address;
-    this.isRemoved = isRemoved;
+    this.owner = owner;
   }
 
-  static HashTable allocate(Scratch scratch, int bits, LongPredicate isRemoved) {
-    return new HashTable(scratch, bits, scratch.allocate(Arena.INDEX, words(bits)), isRemoved);
+  static HashTable allocate(Scratch scratch, int bits, HashIndex owner) {
+    return new HashTable(scratch, bits, scratch.allocate(Arena.INDEX, words(bits)), owner);
   }
 
   private static long words(int bits) {
@@ -78,66 +83,57 @@ final class HashTable {
   }
 
   private long probe(long slots, int slotBits, long home, long hash, LongPredicate test) {
-    for (long slot = home; slot < home + (1L << slotBits); slot++) {
-      long at = slotAt(slots, slotBits, slot);
-      long value = scratch.get(at + 1);
-      if (value == NULL) {
-        break;
+    for (long slot = home, end = home + (1L << slotBits); ; slot++) {
+      slot = scan(slots, slotBits, slot, end, hash, 1);
+      long at = slotAt(slots, slotBits, slot) + 1;
+      if (slot == end || seen == NULL) {
+        return NULL;
       }
-      if (scratch.get(at) == hash && !isRemoved.test(value) && test.test(value)) {
-        return at + 1;
+      if (!owner.isRemoved(seen) && test.test(seen)) {
+        return at;
       }
     }
-    return NULL;
   }
 
-  /** As {@link HashIndex#peekAll}. It also loads what {@link #add} would write. */
-  void peekAll(long[] hashes, int count, long[] places, long[] words) {
+  /**
+   * The first slot that has the hash, or a value from 0 to just below the limit; or else the end.
+   * Its value is then {@link #seen}.
+   */
+  private long scan(long slots, int slotBits, long from, long end, long hash, long limit) {
+    for (long slot = from; slot < end; ) {
+      int place = scratch.placeOf(slotAt(slots, slotBits, slot));
+      long[] words = scratch.slab(place);
+      int inPage = 1 << Math.min(slotBits, PAGE_BITS);
+      long stop = Math.min(end, (slot | (inPage - 1)) + 1);
+      for (int at = place & (PageCache.SLAB_WORDS - 1); slot < stop; slot++, at += 2) {
+        long value = words[at + 1];
+        if (words[at] == hash | (value >= 0 & value < limit)) {
+          seen = value;
+          return slot;
+        }
+      }
+    }
+    return end;
+  }
+
+  /** Loads what {@link #seek} and {@link #add} will need. The arrays are for its own use. */
+  void loadAhead(long[] hashes, int count, long[] places, long[] words) {
     if (isLarge()) {
-      peekInInboxes(hashes, count, places, words);
-    } else {
-      Arrays.fill(words, 0, count, UNDECIDED);
-    }
-    int undecided = 0;
-    for (int i = 0; i < count; i++) {
-      places[undecided] = address + 2 * home(hashes[i]);
-      undecided += words[i] == UNDECIDED ? 1 : 0;
-    }
-    scratch.gather(places, 0, places, undecided);
-    for (int i = 0; i < count; i++) {
-      hashes[i] =
-          words[i] == UNDECIDED ? peek(address, bits, home(hashes[i]), hashes[i]) : words[i];
-    }
-  }
-
-  /** Leaves {@link #UNDECIDED} only the hashes that pass the filter, and are in no inbox. */
-  private void peekInInboxes(long[] hashes, int count, long[] places, long[] values) {
-    for (int i = 0; i < count; i++) {
-      places[i] = inbox(hashes[i]) + 2 * homeInInbox(hashes[i]);
-      values[i] = filterWord(hashes[i]);
-    }
-    scratch.gather(places, 0, places, count);
-    scratch.gather(values, 0, values, count);
-    for (int i = 0; i < count; i++) {
-      long hash = hashes[i];
-      if ((values[i] & filterBits(hash)) == filterBits(hash)) {
-        long value = peek(inbox(hash), PAGE_BITS, homeInInbox(hash), hash);
-        values[i] = value == NULL ? UNDECIDED : value;
-      } else {
-        values[i] = NULL;
+      for (int i = 0; i < count; i++) {
+        places[i] = inbox(hashes[i]) + 2 * homeInInbox(hashes[i]);
+        words[i] = filterWord(hashes[i]);
       }
+      scratch.gather(places, 0, places, count);
+      scratch.gather(words, 0, words, count);
     }
-  }
-
-  private long peek(long slots, int slotBits, long home, long hash) {
-    for (long slot = home; slot < home + (1L << slotBits); slot++) {
-      long at = slotAt(slots, slotBits, slot);
-      long value = scratch.peek(at + 1);
-      if (value == NULL || (scratch.peek(at) == hash && !isRemoved.test(value))) {
-        return value;
-      }
+    int needed = 0;
+    for (int i = 0; i < count; i++) {
+      places[needed] = address + 2 * home(hashes[i]);
+      needed += !isLarge() || (~words[i] & filterBits(hashes[i])) == 0 ? 1 : 0;
     }
-    return NULL;
+    scratch.gather(places, 0, words, needed);
+    // A search mostly goes on for a few slots.
+    scratch.gather(places, NEAR_WORDS, words, needed);
   }
 
   /** Returns whether that makes it fuller. A filter forgets nothing, so a large table always is. */
@@ -148,18 +144,29 @@ final class HashTable {
     addToFilter(hash);
     long inbox = inbox(hash);
     long home = homeInInbox(hash);
-    long slot = home;
-    while (scratch.get(slotAt(inbox, PAGE_BITS, slot) + 1) != NULL) {
-      if (++slot == home + MAX_INBOX_PROBES) {
-        empty(inbox);
-        slot = home;
-      }
+    long slot = firstFree(inbox, PAGE_BITS, home, home + MAX_INBOX_PROBES, 1);
+    if (slot == home + MAX_INBOX_PROBES) {
+      empty(inbox);
+      slot = home;
     }
     put(slotAt(inbox, PAGE_BITS, slot), hash, value);
     return true;
   }
 
+  private long firstFree(long slots, int slotBits, long from, long end, long limit) {
+    long slot = scan(slots, slotBits, from, end, NO_HASH, limit);
+    while (slot < end && (seen < 0 || seen >= limit)) {
+      slot = scan(slots, slotBits, slot + 1, end, NO_HASH, limit);
+    }
+    return slot;
+  }
+
   private void empty(long inbox) {
+    long[] homes = new long[INBOX_SLOTS];
+    for (int slot = 0; slot < INBOX_SLOTS; slot++) {
+      homes[slot] = address + 2 * home(scratch.get(inbox + 2L * slot));
+    }
+    scratch.gather(homes, 0, homes, INBOX_SLOTS);
     copy(inbox, INBOX_SLOTS, this);
     for (int slot = 0; slot < INBOX_SLOTS; slot++) {
       scratch.set(inbox + 2L * slot + 1, NULL);
@@ -182,7 +189,7 @@ final class HashTable {
     long added = 0;
     for (long at = from; at < from + 2L * slots; at += 2) {
       long value = scratch.get(at + 1);
-      if (value != NULL && !isRemoved.test(value) && to.place(scratch.get(at), value)) {
+      if (value != NULL && !owner.isRemoved(value) && to.place(scratch.get(at), value)) {
         added++;
       }
     }
@@ -191,11 +198,8 @@ final class HashTable {
 
   /** As {@link #add}, straight into the slots. */
   private boolean place(long hash, long value) {
-    long slot = home(hash);
-    long there = scratch.get(slotAt(address, bits, slot) + 1);
-    while (there != NULL && !isRemoved.test(there)) {
-      there = scratch.get(slotAt(address, bits, ++slot) + 1);
-    }
+    long slot = firstFree(address, bits, home(hash), Long.MAX_VALUE, owner.leastPresent());
+    long there = seen;
     put(slotAt(address, bits, slot), hash, value);
     if (isLarge()) {
       addToFilter(hash);

@@ -4,7 +4,7 @@ import java.util.Arrays;
 
 /**
  * Brings many scattered words into the processor's cache. Java has no instruction for that, but
- * loads that do not depend on each other overlap. It changes nothing, and reads no page from disk.
+ * loads that do not depend on each other overlap. Loading reads no page from disk.
  */
 public final class Prefetch {
   private static final int LINE_WORDS = 8;
@@ -52,8 +52,20 @@ public final class Prefetch {
     }
   }
 
-  /** Takes what was added for hashes, and replaces each by its likely value, or by NULL. */
+  /** Takes what was added for hashes, and loads their slots. */
+  public void loadSlotsIn(HashIndex index) {
+    index.loadAhead(addresses, count, places, words);
+  }
+
+  /** The same, and then replaces each by its likely value, or by NULL. That may read from disk. */
   public void lookUpIn(HashIndex index) {
-    index.peekAll(addresses, count, places, words);
+    loadSlotsIn(index);
+    for (int i = 0; i < count; i++) {
+      addresses[i] = index.findAny(addresses[i]);
+    }
+  }
+
+  public void replace(int index, long address) {
+    addresses[index] = address;
   }
 }

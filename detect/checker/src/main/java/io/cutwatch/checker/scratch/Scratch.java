@@ -78,6 +78,19 @@ public final class Scratch implements Allocator {
     return cache.slabs[place >>> SLAB_SHIFT][inSlab(place, address)];
   }
 
+  /** Where the word lies in its {@link #slab}, with the rest of its page, until the next call. */
+  int placeOf(long address) {
+    int page = pageOf(address);
+    long entry = places[page & (places.length - 1)];
+    int place = (int) (entry >>> Integer.SIZE) == page ? (int) entry : use(page, false);
+    return (place & -PAGE_WORDS) | ((int) address & (PAGE_WORDS - 1));
+  }
+
+  /** The word at that place has its remainder by {@link PageCache#SLAB_WORDS} as its index. */
+  long[] slab(int place) {
+    return cache.slabs[place >>> SLAB_SHIFT];
+  }
+
   /** The word, or 0 if its page has not been used lately. */
   public long peek(long address) {
     int page = pageOf(address);

@@ -6,13 +6,17 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.stream.Stream;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** The {@link Column} of each flag. Flags whose holders are compared share their rows. */
 final class Columns {
   /** Every key pays for the whole row, even if only one flag is ever raised with it. */
   private static final int MOST_IN_A_ROW = 4;
 
+  private static final int RECENT = 8;
+
   private final Int2ObjectHashMap<Column> byFlag = new Int2ObjectHashMap<>();
+  private final @Nullable Column[] recent = new Column[RECENT];
 
   /** {@code gated}: a {@code Gate} needs to see every overlap of terms that share a variable. */
   Columns(JoinPlan plan, boolean gated) {
@@ -56,8 +60,14 @@ final class Columns {
   }
 
   Column of(int flag) {
-    Column column = byFlag.get(flag);
-    return column != null ? column : byFlag.computeIfAbsent(flag, Column::new);
+    Column column = recent[flag / 2 & (RECENT - 1)];
+    return column != null && column.flag == flag ? column : find(flag);
+  }
+
+  private Column find(int flag) {
+    Column column = byFlag.computeIfAbsent(flag, Column::new);
+    recent[flag / 2 & (RECENT - 1)] = column;
+    return column;
   }
 
   List<Column> compared() {

@@ -86,7 +86,7 @@ final class Groups {
     return inUse(findRow(column, key, NULL), column);
   }
 
-  /** {@code likely} is the address that {@link #lookUp} gave, which may be NULL or out of date. */
+  /** {@code likely} is what {@link #likelyRow} gave, which may be NULL or out of date. */
   long findRow(Column column, Key key, long likely) {
     if (likely > lastRemoved && is(likely, column, key)) {
       return likely;
@@ -123,10 +123,13 @@ final class Groups {
     return row == NULL || (scratch.get(group + LINK) & KIND_MASK) == 0 ? NULL : group;
   }
 
-  /** Replaces each {@link #hash} by its row's likely address, and loads so many words there. */
-  void lookUp(Prefetch hashes, int rowWords) {
-    hashes.lookUpIn(index);
-    hashes.load(rowWords);
+  void loadSlots(Prefetch hashes) {
+    hashes.loadSlotsIn(index);
+  }
+
+  /** NULL if no row has this {@link #hash}. */
+  long likelyRow(long hash) {
+    return index.findAny(hash);
   }
 
   long createRow(Column column, Key key) {

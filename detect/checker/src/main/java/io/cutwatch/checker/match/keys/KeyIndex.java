@@ -109,8 +109,12 @@ public final class KeyIndex {
     return needsShelves && (groups.isCrowded(group) || !groups.column(group).hasRivals);
   }
 
-  /** Loads what these changes will need into the processor's cache, many misses at a time. */
-  public void prefetch(List<Change> changes) {
+  /**
+   * Loads what these changes will need into the processor's cache, many misses at a time.
+   *
+   * @param allCome whether the index will get them all, so that new keys can have their rows now
+   */
+  public void prefetch(List<Change> changes, boolean allCome) {
     prefetched = changes;
     nextPrefetched = 0;
     rows.clear();
@@ -121,7 +125,12 @@ public final class KeyIndex {
       rows.add(Groups.hash(column, change.key()));
       rowWords = Math.max(rowWords, groups.textAt(column) + change.key().wordCount());
     }
-    groups.lookUp(rows, rowWords);
+    groups.loadSlots(rows);
+    for (int i = 0; i < changes.size(); i++) {
+      long row = groups.likelyRow(rows.address(i));
+      rows.replace(i, row == NULL && allCome ? rowIfRaised(changes.get(i)) : row);
+    }
+    rows.load(rowWords);
     notes.clear();
     for (int i = 0; i < changes.size(); i++) {
       if (rows.address(i) != NULL) {
@@ -129,6 +138,11 @@ public final class KeyIndex {
       }
     }
     notes.load(1);
+  }
+
+  private long rowIfRaised(Change change) {
+    Column column = columns.of(change.flag());
+    return change.raises() && column.hasRivals ? groups.createRow(column, change.key()) : NULL;
   }
 
   private void expect(long row, Column own, boolean raises) {
@@ -198,7 +212,11 @@ public final class KeyIndex {
     long group = groups.group(row, column);
     boolean leads;
     boolean passes;
-    if (column.isOfReaders(thresholds.scoreToLogHolders())) {
+    if (column.isPaired() && turns.wereFollowed(group) && followsAny(column.twins, row, key)) {
+      leads = true;
+      passes = true;
+      column.countRise(false);
+    } else if (column.isOfReaders(thresholds.scoreToLogHolders())) {
       // The writers come first: who follows their last end is then known to follow the cover.
       passes = followsAny(column.twins, row, key);
       leads = passes && turns.isPlainlyNext(group);
@@ -206,13 +224,20 @@ public final class KeyIndex {
     } else {
       leads = turns.isNext(group, column.rivalsItself);
       passes =
-          (leads && followsEach(column.otherRivals, row, key)) || followsAny(column.twins, row, key);
+          (leads && (wasTwinFollowed(row, column) || followsEach(column.otherRivals, row, key)))
+              || followsAny(column.twins, row, key);
       column.countRise(!leads);
     }
     if (passes) {
       turns.begin(group, leads);
     }
     return passes;
+  }
+
+  private boolean wasTwinFollowed(long row, Column column) {
+    return column.isPaired()
+        && column.twins[0].row == column.row
+        && turns.wereFollowed(groups.group(row, column.twins[0]));
   }
 
   private long raiseInTrack(long group, Column column) {
@@ -281,7 +306,7 @@ public final class KeyIndex {
   private boolean followsHolders(Column column, long ownRow, Key key) {
     long group = groups.inUse(groups.findRow(column, key, ownRow), column);
     return group == NULL
-        || (!(column.holdersNeeded > 0 && log.select(group)) && turns.followsOthers(group));
+        || (!(column.holdersNeeded > 0 && log.select(group)) && turns.followsOthers(group, column.isPaired()));
   }
 
   private boolean followsAny(Column[] others, long ownRow, Key key) {

@@ -77,9 +77,21 @@ final class Turns {
   }
 
   /** The same for a newcomer of another flag, whose own process does not count. */
-  boolean followsOthers(long group) {
+  boolean followsOthers(long group, boolean isPaired) {
     endCleared(group);
-    return followsAll(group, Asker.RIVAL, true);
+    boolean follows = followsAll(group, Asker.RIVAL, true);
+    if (follows && isPaired && !deadlines.apply() && !hasOpen(group)) {
+      turn.markFollowed();
+    }
+    return follows;
+  }
+
+  /**
+   * For a flag of a pair: whether a holder of the other has followed all of the group's. Whoever
+   * follows all of the other's then need not ask about these.
+   */
+  boolean wereFollowed(long group) {
+    return turn.wereFollowed(group);
   }
 
   private boolean followsAll(long group, Asker asker, boolean rivals) {
@@ -246,8 +258,7 @@ final class Turns {
   /** Call before a rise goes straight into one of the group's tracks. */
   void giveWay(long group) {
     enterInTracks(group);
-    turn.toLatest(group);
-    turn.setCover(0, 0);
+    turn.forgetFollowers(group);
   }
 
   /** Brings the group's tracks up to date. */

@@ -15,7 +15,9 @@ final class SettledTracks {
   private final Long2LongHashMap risesWhenSettled = new Long2LongHashMap(-1);
 
   void countRise(int flag) {
-    risesByFlag.put(flag, risesByFlag.get(flag) + 1);
+    if (!risesWhenSettled.isEmpty()) {
+      risesByFlag.put(flag, risesByFlag.get(flag) + 1);
+    }
   }
 
   /** {@code key} stands for a track as one trigger, and {@code others} are the other triggers. */
