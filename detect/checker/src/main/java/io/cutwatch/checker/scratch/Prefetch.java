@@ -24,12 +24,22 @@ public final class Prefetch {
   }
 
   public void add(long address) {
+    addIf(address, 1);
+  }
+
+  /** Adds it if the bit is 1, with no branch to mispredict. */
+  public void addIf(long address, long bit) {
     if (count == addresses.length) {
-      addresses = Arrays.copyOf(addresses, 2 * count);
-      places = new long[2 * count];
-      words = new long[2 * count];
+      grow();
     }
-    addresses[count++] = address;
+    addresses[count] = address;
+    count += (int) bit;
+  }
+
+  private void grow() {
+    addresses = Arrays.copyOf(addresses, 2 * count);
+    places = new long[2 * count];
+    words = new long[2 * count];
   }
 
   /** Replaces each address by the one that is stored at this offset from it, or by NULL. */

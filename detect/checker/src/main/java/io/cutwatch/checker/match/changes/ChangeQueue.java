@@ -50,13 +50,7 @@ public final class ChangeQueue {
     batch.clear();
     next = 0;
 
-    int drawn = 0;
-    for (int most = run.thresholds().cap(BATCH); drawn < most && events.hasReady(); drawn++) {
-      Change change = events.take();
-      if (change != null) {
-        batch.add(change);
-      }
-    }
+    int drawn = events.draw(run.thresholds().cap(BATCH), batch);
 
     effort.spend((long) DRAW_EFFORT * drawn);
     passed += drawn - batch.size();

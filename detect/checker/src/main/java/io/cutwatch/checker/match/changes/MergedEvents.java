@@ -95,11 +95,13 @@ public final class MergedEvents {
 
   private List<Change> readLog() {
     List<Change> added = new ArrayList<>((int) log.unread());
+    // The cursor has only this part's buckets.
+    boolean isWhole = share.isWhole();
     for (log.rewind(); log.next(); ) {
       EventRow event = log.event();
       if (event.type() != HistoryFormat.DAMAGE
           && event.type() != HistoryFormat.RESUME
-          && share.needs(event.flag(), event.route())
+          && (isWhole || share.needs(event.flag(), event.route()))
           && scans.acceptLogged(log.timeline(), event.position())) {
         added.add(Change.of(run, log.timeline(), event));
       }
@@ -131,8 +133,22 @@ public final class MergedEvents {
     return pending.hasEarly() || scans.hasEarly();
   }
 
-  /** Passes the oldest ready event. Null if it is of no interest. */
-  @Nullable Change take() {
+  /** Passes up to so many ready events, adds those of interest, and returns how many it passed. */
+  int draw(int most, List<Change> batch) {
+    if (!scans.hasReady()) {
+      return pending.draw(most, batch);
+    }
+    int drawn = 0;
+    for (; drawn < most && hasReady(); drawn++) {
+      Change change = take();
+      if (change != null) {
+        batch.add(change);
+      }
+    }
+    return drawn;
+  }
+
+  private @Nullable Change take() {
     return pending.hasReady() && (!scans.hasReady() || pending.firstRank() <= scans.firstRank())
         ? pending.take()
         : scans.take();

@@ -122,6 +122,17 @@ final class PendingChanges {
     return order.rank(changes[next].time(), changes[next].wall(), changes[next].raises());
   }
 
+  /** Takes up to so many ready changes, and returns how many. */
+  int draw(int most, List<Change> batch) {
+    int count = Math.max(0, Math.min(most, readyEnd - next));
+    batch.addAll(Arrays.asList(changes).subList(next, next + count));
+    next += count;
+    if (count > 0 && size() == 0) {
+      clear();
+    }
+    return count;
+  }
+
   Change take() {
     Change taken = changes[next++];
     if (size() == 0) {

@@ -220,16 +220,15 @@ final class Groups {
 
   /** NULL if the group has no record of that kind. */
   long record(long group, long kind) {
-    return recordIn(scratch.get(group + LINK), kind);
-  }
-
-  /** The same for a prefetch, which may have a wrong address and reads nothing from disk. */
-  long peekRecord(long group, long kind) {
-    return recordIn(scratch.peek(group + LINK), kind);
-  }
-
-  private static long recordIn(long link, long kind) {
+    long link = scratch.get(group + LINK);
     return (link & KIND_MASK) == kind ? link & ADDRESS_MASK : NULL;
+  }
+
+  /** Of any kind, for a prefetch, which may have a wrong address and reads nothing from disk. */
+  long peekRecord(long group) {
+    long link = scratch.peek(group + LINK);
+    long hasOne = (link ^ link >>> 1) >>> ADDRESS_BITS & 1;
+    return link & ADDRESS_MASK & -hasOne;
   }
 
   /** NULL leaves it with none. */

@@ -11,7 +11,6 @@ import io.cutwatch.checker.match.elimination.WatchContext;
 import io.cutwatch.checker.match.variables.Join;
 import io.cutwatch.checker.scratch.Allocator;
 import io.cutwatch.checker.scratch.Loader;
-import io.cutwatch.checker.scratch.Prefetch;
 import io.cutwatch.checker.scratch.Saver;
 import io.cutwatch.checker.scratch.Scratch;
 import io.cutwatch.checker.scratch.Scratch.Arena;
@@ -132,15 +131,6 @@ final class HoldLog {
       if (cleared != 0) {
         close(address(index), cleared, deadlines.end(group, clearings.lastWall(start)));
       }
-    }
-  }
-
-  /** Adds the addresses that a change will need. The group may be wrong, or not in memory. */
-  void expect(long likelyGroup, Prefetch loads) {
-    long likely = groups.peekRecord(likelyGroup, Groups.HOLD_LOG);
-    if (likely != NULL) {
-      loads.add(likely);
-      loads.add(likely + HEADER_WORDS - 1);
     }
   }
 

@@ -15,7 +15,6 @@ import io.cutwatch.checker.match.pattern.JoinPlan;
 import io.cutwatch.checker.match.pattern.Literal;
 import io.cutwatch.checker.match.retention.Origin;
 import io.cutwatch.checker.scratch.Loader;
-import io.cutwatch.checker.scratch.Prefetch;
 import io.cutwatch.checker.scratch.Saver;
 import io.cutwatch.checker.scratch.SemiSpaces;
 import java.util.BitSet;
@@ -46,8 +45,7 @@ public final class KeyIndex {
   private final Clearings clearings;
   private final Turns turns;
   private final HoldLog log;
-  private final Prefetch rows;
-  private final Prefetch notes;
+  private final BatchRows batch;
   private final Origin origin;
   private final Outages outages;
   private final WallLimits limits;
@@ -55,8 +53,6 @@ public final class KeyIndex {
   private final KeyCollector collector;
   private final Numbering numbering;
   private final Thresholds thresholds;
-  private List<Change> prefetched = List.of();
-  private int nextPrefetched;
   private BiFunction<List<Literal>, Long, Map<String, Long>> values = (part, start) -> Map.of();
   private Backlog backlog = (process, flag, key) -> {};
 
@@ -83,8 +79,8 @@ public final class KeyIndex {
     var spaces = new SemiSpaces(shard.scratch());
     columns = new Columns(plan, gated);
     groups = new Groups(shard.scratch(), spaces, columns, watch.limits().setDeadlines());
-    rows = new Prefetch(shard.scratch());
-    notes = new Prefetch(shard.scratch());
+    var turnList = new TurnList(shard.scratch(), spaces, groups);
+    batch = new BatchRows(shard.scratch(), columns, groups, turnList);
 
     needsShelves = plan.choosesKeys();
     tracks = new Tracks(shard, spaces, groups, this::shelvesLowered);
@@ -94,7 +90,7 @@ public final class KeyIndex {
     clearings = new Clearings(shard.run());
     succession = new Succession(shard, groups, tracks, deadlines, newcomer);
     var tracking = new Tracking(spaces, groups, tracks, succession, deadlines, clearings, newcomer);
-    turns = new Turns(shard, tracking);
+    turns = new Turns(shard, tracking, turnList);
     log = new HoldLog(watch, tracking);
     var parts = new KeyCollector.Parts(spaces, groups, tracks, turns, log, succession, lastMiss);
     collector = new KeyCollector(parts, negated, origin::floor);
@@ -115,62 +111,14 @@ public final class KeyIndex {
    * @param allCome whether the index will get them all, so that new keys can have their rows now
    */
   public void prefetch(List<Change> changes, boolean allCome) {
-    prefetched = changes;
-    nextPrefetched = 0;
-    rows.clear();
-    int rowWords = 0;
-    for (int i = 0; i < changes.size(); i++) {
-      Change change = changes.get(i);
-      Column column = columns.of(change.flag());
-      rows.add(Groups.hash(column, change.key()));
-      rowWords = Math.max(rowWords, groups.textAt(column) + change.key().wordCount());
-    }
-    groups.loadSlots(rows);
-    for (int i = 0; i < changes.size(); i++) {
-      long row = groups.likelyRow(rows.address(i));
-      rows.replace(i, row == NULL && allCome ? rowIfRaised(changes.get(i)) : row);
-    }
-    rows.load(rowWords);
-    notes.clear();
-    for (int i = 0; i < changes.size(); i++) {
-      if (rows.address(i) != NULL) {
-        expect(rows.address(i), columns.of(changes.get(i).flag()), changes.get(i).raises());
-      }
-    }
-    notes.load(1);
-  }
-
-  private long rowIfRaised(Change change) {
-    Column column = columns.of(change.flag());
-    return change.raises() && column.hasRivals ? groups.createRow(column, change.key()) : NULL;
-  }
-
-  private void expect(long row, Column own, boolean raises) {
-    if (own.holdersNeeded > 0) {
-      log.expect(groups.group(row, own), notes);
-      return;
-    }
-    for (Column column : own.row) {
-      if (raises || column == own) {
-        turns.expect(groups.group(row, column), raises && column == own, notes);
-      }
-    }
-  }
-
-  private long rowOf(Change change, Column column) {
-    int count = Math.min(prefetched.size(), rows.size());
-    while (nextPrefetched < count && prefetched.get(nextPrefetched).time() != change.time()) {
-      nextPrefetched++;
-    }
-    long likely = nextPrefetched < count ? rows.address(nextPrefetched++) : NULL;
-    return groups.findRow(column, change.key(), likely);
+    batch.find(changes, allCome);
   }
 
   /** Makes this rise the newcomer. Returns its track, or NULL if it can complete no match. */
   public long raise(Change rise) {
     Column column = columns.of(rise.flag());
     newcomer.arrive(rise);
-    long row = rowOf(rise, column);
+    long row = batch.rowOf(rise, column);
     row = row == NULL ? groups.createRow(column, rise.key()) : row;
     long group = groups.use(row, column);
     long track;
@@ -331,7 +279,7 @@ public final class KeyIndex {
   public void lower(Change fall, LongConsumer fell) {
     int process = fall.timeline();
     Column column = columns.of(fall.flag());
-    long group = groups.inUse(rowOf(fall, column), column);
+    long group = groups.inUse(batch.rowOf(fall, column), column);
     if (group == NULL) {
       return;
     }

@@ -84,27 +84,28 @@ final class TurnList {
     this.groups = groups;
   }
 
-  /** Adds the addresses that a newcomer will need. The group may be wrong, or not in memory. */
-  void expect(long likelyGroup, boolean adds, Prefetch loads) {
-    long notes = groups.peekRecord(likelyGroup, Groups.NOTES);
-    if (notes != NULL) {
-      long likely = scratch.peek(likelyGroup + STATE);
-      boolean isCrowd = (likely & LATEST_LEADS) == 0;
-      if (adds || isCrowd) {
-        loads.add(notes + FIRST_NOTE + (countIn(likely) - 1) % PER_CHUNK);
-      }
-      if (isCrowd) {
-        loads.add(notes);
-      }
-    }
+  /** Adds the addresses that a change will need. The group may be wrong, or not in memory. */
+  void expect(long likelyGroup, boolean raises, boolean isOwn, Prefetch loads) {
+    long record = groups.peekRecord(likelyGroup);
+    long likely = scratch.peek(likelyGroup + STATE);
+    long isCrowd = ~likely >>> HistoryDecoder.TIME_BITS & 1;
+    long isRise = raises ? 1 : 0;
+    long isUsed = (-record >>> (Long.SIZE - 1)) & (isOwn ? 1 : isRise);
+    long newest = record + FIRST_NOTE + (countIn(likely) + PER_CHUNK - 1) % PER_CHUNK;
+    loads.addIf(newest, isUsed & (isCrowd | (isOwn ? isRise : 0)));
+    loads.addIf(record, isUsed & isCrowd);
   }
 
   /** False if the group has no turn. The methods without a group are about this one. */
   boolean toLatest(long newGroup) {
+    openLeft = UNREAD;
+    return group == newGroup && passed == 0 ? count() > 0 : load(newGroup);
+  }
+
+  private boolean load(long newGroup) {
     group = newGroup;
     state = scratch.get(group + STATE);
     passed = 0;
-    openLeft = UNREAD;
     if (count() == 0) {
       return false;
     }
@@ -173,10 +174,6 @@ final class TurnList {
     return countIn(state);
   }
 
-  int count(long anyGroup) {
-    return countIn(scratch.get(anyGroup + STATE));
-  }
-
   private static int countIn(long word) {
     return (int) (word >>> COUNT_SHIFT);
   }
@@ -192,6 +189,7 @@ final class TurnList {
   /** Ends the turn that the cursor is at, which is open, and returns true, if its length fits. */
   boolean end(long time) {
     if (passed == 0) {
+      end = time;
       state |= time;
       scratch.set(group + STATE, state);
       return true;
@@ -212,8 +210,13 @@ final class TurnList {
     }
     long marks = itLeads ? LATEST_LEADS | ANY_LEADS : state & ANY_LEADS;
     scratch.set(group + LATEST, point);
-    scratch.set(group + STATE, (count() + 1L) << COUNT_SHIFT | marks | itsEnd);
+    store((count() + 1L) << COUNT_SHIFT | marks | itsEnd);
     return true;
+  }
+
+  private void store(long newState) {
+    scratch.set(group + STATE, newState);
+    group = NULL;
   }
 
   private boolean noteLatest(long nextStart) {
@@ -288,7 +291,7 @@ final class TurnList {
   void forgetFollowers(long of) {
     toLatest(of);
     setCover(0, 0);
-    scratch.set(group + STATE, 0);
+    store(0);
   }
 
   /** For a group that has turns. */
@@ -311,6 +314,6 @@ final class TurnList {
       setCover(covered() == count() ? cover() : 0, 0);
       scratch.set(notes, scratch.get(notes) & (ONE_OPEN - 1));
     }
-    scratch.set(group + STATE, 0);
+    store(0);
   }
 }

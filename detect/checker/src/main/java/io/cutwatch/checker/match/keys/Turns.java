@@ -7,7 +7,6 @@ import io.cutwatch.checker.index.PackedPoint;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.match.elimination.Shard;
-import io.cutwatch.checker.scratch.Prefetch;
 import java.util.Arrays;
 import java.util.function.ToLongFunction;
 
@@ -46,7 +45,7 @@ final class Turns {
   private final Newcomer newcomer;
   private final TurnList turn;
 
-  Turns(Shard shard, Tracking tracking) {
+  Turns(Shard shard, Tracking tracking, TurnList turn) {
     run = shard.run();
     effort = shard.effort();
     groups = tracking.groups();
@@ -55,11 +54,7 @@ final class Turns {
     deadlines = tracking.deadlines();
     clearings = tracking.clearings();
     newcomer = tracking.newcomer();
-    turn = new TurnList(shard.scratch(), tracking.space(), groups);
-  }
-
-  void expect(long group, boolean adds, Prefetch loads) {
-    turn.expect(group, adds, loads);
+    this.turn = turn;
   }
 
   /**
@@ -263,7 +258,7 @@ final class Turns {
 
   /** Brings the group's tracks up to date. */
   void enterInTracks(long group) {
-    if (group == NULL || turn.count(group) == 0) {
+    if (group == NULL || !turn.toLatest(group)) {
       return;
     }
     TurnList.Copy all = turn.copy(group);
