@@ -2,6 +2,8 @@ package io.cutwatch.checker.match.keys;
 
 import static io.cutwatch.checker.scratch.Scratch.NULL;
 
+import io.cutwatch.checker.index.PackedPoint;
+import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
@@ -18,6 +20,9 @@ import org.agrona.collections.LongArrayList;
  * of the old space, in the order in which they lie, and copies what is alive. A row that it has
  * yet to reach is used where it is, so no lookup needs a barrier.
  *
+ * <p>It leaves the old space alone until the floor has passed the last rise in it. By then a key
+ * that is used only once is dead, and is not copied at all.
+ *
  * <p>The collector keeps what a base's prelude keeps: a rise that has no fall by the floor and, for
  * a flag under NOT, the last interval before the floor too.
  */
@@ -30,8 +35,13 @@ public final class KeyCollector {
       Turns turns,
       HoldLog log,
       Succession succession,
-      LastMiss lastMiss) {}
+      LastMiss lastMiss,
+      Newcomer newcomer) {}
 
+  /** The floor of that last rise's process may be held back for long. */
+  private static final int MOST_FLOORS_AWAITED = 4;
+
+  private final RunIndex run;
   private final SemiSpaces spaces;
   private final Groups groups;
   private final Tracks tracks;
@@ -50,11 +60,17 @@ public final class KeyCollector {
 
   private long copiedWords;
 
+  /** A {@link PackedPoint} word: the last rise before the spaces were flipped. */
+  private long awaited;
+
+  private int floorsLeft;
+
   // The row that is being copied, and its copy once any of it is found alive.
   private long row;
   private long newRow;
 
-  KeyCollector(Parts parts, BitSet negated, ToLongFunction<Timeline> floor) {
+  KeyCollector(RunIndex run, Parts parts, BitSet negated, ToLongFunction<Timeline> floor) {
+    this.run = run;
     this.parts = parts;
     spaces = parts.spaces;
     groups = parts.groups;
@@ -66,6 +82,7 @@ public final class KeyCollector {
 
   public void floorMoved() {
     due = true;
+    floorsLeft = Math.max(0, floorsLeft - 1);
   }
 
   /**
@@ -81,9 +98,11 @@ public final class KeyCollector {
       spaces.flip();
       copiedWords = 0;
       next = spaces.firstOld(Arena.GROUPS, NULL);
+      awaited = parts.newcomer.point();
+      floorsLeft = MOST_FLOORS_AWAITED;
     }
 
-    if (next == NULL) {
+    if (next == NULL || (floorsLeft > 0 && PackedPoint.time(awaited) > floorOfAwaited())) {
       return false;
     }
     long wordsBefore = spaces.words();
@@ -96,6 +115,10 @@ public final class KeyCollector {
       spaces.freeOld();
     }
     return true;
+  }
+
+  private long floorOfAwaited() {
+    return floor.applyAsLong(run.numbered(PackedPoint.timeline(awaited)));
   }
 
   /** Returns about how many groups and tracks it looked at. */
@@ -201,13 +224,15 @@ public final class KeyCollector {
   }
 
   void save(Saver out) {
-    spaces.save(out.put(due).put(next).put(copiedWords));
+    spaces.save(out.put(due).put(next).put(copiedWords).put(awaited).put(floorsLeft));
   }
 
   void load(Loader in) {
     due = in.nextBoolean();
     next = in.nextLong();
     copiedWords = in.nextLong();
+    awaited = in.nextLong();
+    floorsLeft = in.nextInt();
     spaces.load(in);
   }
 }

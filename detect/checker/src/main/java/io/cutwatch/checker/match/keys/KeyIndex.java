@@ -92,8 +92,8 @@ public final class KeyIndex {
     var tracking = new Tracking(spaces, groups, tracks, succession, deadlines, clearings, newcomer);
     turns = new Turns(shard, tracking, turnList);
     log = new HoldLog(watch, tracking);
-    var parts = new KeyCollector.Parts(spaces, groups, tracks, turns, log, succession, lastMiss);
-    collector = new KeyCollector(parts, negated, origin::floor);
+    var parts = new KeyCollector.Parts(spaces, groups, tracks, turns, log, succession, lastMiss, newcomer);
+    collector = new KeyCollector(shard.run(), parts, negated, origin::floor);
   }
 
   /** Whether, in a correct program, no {@link #raise} of the flag need return a track. */
