@@ -21,7 +21,6 @@ public final class HashIndex {
   private static final int SLOTS_MOVED_PER_ADDITION = 16;
 
   private static final long TOMBSTONE = 1;
-  private static final LongPredicate ANY = value -> true;
 
   private final Scratch scratch;
 
@@ -65,18 +64,19 @@ public final class HashIndex {
     return Math.max(TOMBSTONE, removedBelow);
   }
 
-  /** Some value under this hash, or {@link Scratch#NULL} if there is none. */
-  public long findAny(long hash) {
-    return find(hash, ANY);
-  }
-
-  /** Loads the slots of so many hashes. The other two arrays are for its own use. */
-  void loadAhead(long[] hashes, int count, long[] places, long[] words) {
-    if (table != null) {
-      table.loadAhead(hashes, count, places, words);
-    }
+  /**
+   * Replaces so many hashes by what {@link #find} most likely gives, or by NULL. It reads no page
+   * from disk. The other two arrays are for its own use.
+   */
+  void peekAll(long[] hashes, int count, long[] addresses, int[] places) {
     if (old != null) {
-      old.loadAhead(hashes, count, places, words);
+      old.loadAhead(hashes, count, addresses, places);
+    }
+    if (table == null) {
+      Arrays.fill(hashes, 0, count, NULL);
+    } else {
+      table.loadAhead(hashes, count, addresses, places);
+      table.peekAll(hashes, count, places);
     }
   }
 

@@ -3,8 +3,8 @@ package io.cutwatch.checker.scratch;
 import static io.cutwatch.checker.scratch.Scratch.NULL;
 
 import io.cutwatch.checker.scratch.Scratch.Arena;
-import java.util.Arrays;
 import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One size of a {@link HashIndex}: slots of a hash and a value, in the order of the hash's top
@@ -30,7 +30,6 @@ final class HashTable {
   private static final int MAX_INBOX_PROBES = 48;
 
 
-  private static final int NEAR_WORDS = 6;
 
   /** Any would do. */
   private static final long NO_HASH = 1;
@@ -40,6 +39,7 @@ final class HashTable {
   private final Scratch scratch;
   private final HashIndex owner;
   private long seen;
+  private @Nullable Prefetch emptied;
 
   HashTable(Scratch scratch, int bits, long address, HashIndex owner) {
     this.scratch = scratch;
@@ -116,24 +116,45 @@ final class HashTable {
     return end;
   }
 
-  /** Loads what {@link #seek} and {@link #add} will need. The arrays are for its own use. */
-  void loadAhead(long[] hashes, int count, long[] places, long[] words) {
+  /** Loads what {@link #seek} and {@link #add} will need, and leaves the places of the slots. */
+  void loadAhead(long[] hashes, int count, long[] addresses, int[] places) {
     if (isLarge()) {
       for (int i = 0; i < count; i++) {
-        places[i] = inbox(hashes[i]) + 2 * homeInInbox(hashes[i]);
-        words[i] = filterWord(hashes[i]);
+        addresses[i] = inbox(hashes[i]) + 2 * homeInInbox(hashes[i]);
       }
-      scratch.gather(places, 0, places, count);
-      scratch.gather(words, 0, words, count);
+      scratch.locate(addresses, places, count);
+      scratch.touch(places, 0, count);
+      for (int i = 0; i < count; i++) {
+        addresses[i] = filterWord(hashes[i]);
+      }
+      scratch.locate(addresses, places, count);
+      scratch.touch(places, 0, count);
     }
-    int needed = 0;
     for (int i = 0; i < count; i++) {
-      places[needed] = address + 2 * home(hashes[i]);
-      needed += !isLarge() || (~words[i] & filterBits(hashes[i])) == 0 ? 1 : 0;
+      boolean mayHave = !isLarge() || (~scratch.near(places[i], 0) & filterBits(hashes[i])) == 0;
+      addresses[i] = mayHave ? address + 2 * home(hashes[i]) : Scratch.ABSENT;
     }
-    scratch.gather(places, 0, words, needed);
-    // A search mostly goes on for a few slots.
-    scratch.gather(places, NEAR_WORDS, words, needed);
+    scratch.locate(addresses, places, count);
+    scratch.touch(places, 0, count);
+  }
+
+  /** After {@link #loadAhead}. It looks in no inbox, and no further than a slot's page. */
+  void peekAll(long[] hashes, int count, int[] places) {
+    int most = 2 << Math.min(bits, PAGE_BITS);
+    for (int i = 0; i < count; i++) {
+      long hash = hashes[i];
+      long found = NULL;
+      if (places[i] != Scratch.ABSENT) {
+        long[] words = scratch.slab(places[i]);
+        int at = places[i] & (PageCache.SLAB_WORDS - 1);
+        int end = at + most - (2 * (int) home(hash) & (most - 1));
+        while (at < end && words[at + 1] != NULL && (words[at] != hash || owner.isRemoved(words[at + 1]))) {
+          at += 2;
+        }
+        found = at < end ? words[at + 1] : NULL;
+      }
+      hashes[i] = found;
+    }
   }
 
   /** Returns whether that makes it fuller. A filter forgets nothing, so a large table always is. */
@@ -162,11 +183,13 @@ final class HashTable {
   }
 
   private void empty(long inbox) {
-    long[] homes = new long[INBOX_SLOTS];
+    Prefetch homes = emptied == null ? new Prefetch(scratch) : emptied;
+    emptied = homes;
+    homes.clear();
     for (int slot = 0; slot < INBOX_SLOTS; slot++) {
-      homes[slot] = address + 2 * home(scratch.get(inbox + 2L * slot));
+      homes.add(address + 2 * home(scratch.get(inbox + 2L * slot)));
     }
-    scratch.gather(homes, 0, homes, INBOX_SLOTS);
+    homes.load(1);
     copy(inbox, INBOX_SLOTS, this);
     for (int slot = 0; slot < INBOX_SLOTS; slot++) {
       scratch.set(inbox + 2L * slot + 1, NULL);

@@ -4,14 +4,14 @@ import java.util.Arrays;
 
 /**
  * Brings many scattered words into the processor's cache. Java has no instruction for that, but
- * loads that do not depend on each other overlap. Loading reads no page from disk.
+ * loads that do not depend on each other overlap. It changes nothing, and reads no page from disk.
  */
 public final class Prefetch {
   private static final int LINE_WORDS = 8;
 
   private final Scratch scratch;
   private long[] addresses = new long[16];
-  private long[] places = new long[16];
+  private int[] places = new int[16];
   private long[] words = new long[16];
   private int count;
 
@@ -38,13 +38,16 @@ public final class Prefetch {
 
   private void grow() {
     addresses = Arrays.copyOf(addresses, 2 * count);
-    places = new long[2 * count];
+    places = new int[2 * count];
     words = new long[2 * count];
   }
 
   /** Replaces each address by the one that is stored at this offset from it, or by NULL. */
   public void follow(int offset) {
-    scratch.gather(addresses, offset, addresses, count);
+    scratch.locate(addresses, places, count);
+    for (int i = 0; i < count; i++) {
+      addresses[i] = word(i, offset);
+    }
   }
 
   public int size() {
@@ -55,27 +58,21 @@ public final class Prefetch {
     return addresses[index];
   }
 
-  /** Loads so many words from each address. */
+  /** Loads so many words from each address, as far as its page goes. */
   public void load(int length) {
+    scratch.locate(addresses, places, count);
     for (int word = 0; word < length + LINE_WORDS - 1; word += LINE_WORDS) {
-      scratch.gather(addresses, Math.min(word, length - 1), words, count);
+      scratch.touch(places, Math.min(word, length - 1), count);
     }
   }
 
-  /** Takes what was added for hashes, and loads their slots. */
-  public void loadSlotsIn(HashIndex index) {
-    index.loadAhead(addresses, count, places, words);
+  /** One that was just {@link #load}ed, or else 0. Nothing may have used the scratch since. */
+  public long word(int index, int offset) {
+    return scratch.near(places[index], offset);
   }
 
-  /** The same, and then replaces each by its likely value, or by NULL. That may read from disk. */
+  /** Takes what was added for hashes, and replaces each by its likely value, or by NULL. */
   public void lookUpIn(HashIndex index) {
-    loadSlotsIn(index);
-    for (int i = 0; i < count; i++) {
-      addresses[i] = index.findAny(addresses[i]);
-    }
-  }
-
-  public void replace(int index, long address) {
-    addresses[index] = address;
+    index.peekAll(addresses, count, words, places);
   }
 }

@@ -33,6 +33,7 @@ public final class Scratch implements Allocator {
   static final int PAGE_SHIFT = 9;
   static final int PAGE_WORDS = 1 << PAGE_SHIFT;
   static final int PAGE_BYTES = PAGE_WORDS * Long.BYTES;
+  static final int ABSENT = -1;
   private static final int CHARS_PER_WORD = 4;
   private static final long NO_PLACE = -1L << Integer.SIZE;
   private static final int WRITABLE = 1;
@@ -62,6 +63,10 @@ public final class Scratch implements Allocator {
   private PageTable table;
   private boolean closed;
   private int pageCount = 1;
+
+  @SuppressWarnings("UnusedVariable") // Written so that the compiler keeps the loads.
+  private long touched;
+
   private long[] arenaNext = new long[Arena.values().length];
 
   Scratch(Pager pager, long number, PageTable table) {
@@ -100,23 +105,31 @@ public final class Scratch implements Allocator {
         : 0;
   }
 
-  /**
-   * As {@link #peek}, at this offset from each of so many addresses. The loads have a loop of their
-   * own, so short that dozens of cache misses overlap.
-   */
-  void gather(long[] addresses, int offset, long[] into, int count) {
+  /** As {@link #placeOf} for so many addresses, with {@link #ABSENT} where {@link #peek} gives 0. */
+  void locate(long[] addresses, int[] into, int count) {
     long[] known = places;
     for (int i = 0; i < count; i++) {
-      long address = addresses[i] + offset;
+      long address = addresses[i];
       long entry = known[pageOf(address) & (known.length - 1)];
       boolean inUse = entry >>> Integer.SIZE == address >>> PAGE_SHIFT && entry != NO_PLACE;
-      into[i] = inUse ? ((int) entry & -PAGE_WORDS) | (address & (PAGE_WORDS - 1)) : -1;
+      into[i] = inUse ? ((int) entry & -PAGE_WORDS) | ((int) address & (PAGE_WORDS - 1)) : ABSENT;
     }
-    long[][] slabs = cache.slabs;
+  }
+
+  /** The word at this offset from a place; or 0 if that is absent, or lies beyond its page. */
+  long near(int place, int offset) {
+    return (place | (PAGE_WORDS - 1 - offset - (place & (PAGE_WORDS - 1)))) < 0
+        ? 0
+        : cache.slabs[place >>> SLAB_SHIFT][(place & (SLAB_WORDS - 1)) + offset];
+  }
+
+  /** Loads the word {@link #near} each place, in a loop so short that dozens of misses overlap. */
+  void touch(int[] located, int offset, int count) {
+    long sum = 0;
     for (int i = 0; i < count; i++) {
-      int place = (int) into[i];
-      into[i] = place < 0 ? 0 : slabs[place >>> SLAB_SHIFT][place & (SLAB_WORDS - 1)];
+      sum += near(located[i], offset);
     }
+    touched = sum;
   }
 
   public void set(long address, long value) {

@@ -7,7 +7,7 @@ import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.match.elimination.Shard;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -22,7 +22,10 @@ public final class ChangeQueue {
   private final Effort effort;
   private final MergedEvents events;
 
-  private final List<Change> batch = new ArrayList<>();
+
+  /** A new array each time: a store into an old one would give the collector a card to scan. */
+  private Change[] batch = {};
+
   private int next;
   private long passed;
 
@@ -42,28 +45,26 @@ public final class ChangeQueue {
   }
 
   public boolean hasDrawn() {
-    return next < batch.size();
+    return next < batch.length;
   }
 
   /** Once the last batch is taken, draws the next. Returns false if no event was due. */
   public boolean draw() {
-    batch.clear();
     next = 0;
-
-    int drawn = events.draw(run.thresholds().cap(BATCH), batch);
-
+    batch = events.draw(run.thresholds().cap(BATCH));
+    int drawn = events.lastDrawn();
     effort.spend((long) DRAW_EFFORT * drawn);
-    passed += drawn - batch.size();
+    passed += drawn - batch.length;
     return drawn > 0;
   }
 
   public List<Change> batch() {
-    return batch;
+    return Arrays.asList(batch);
   }
 
   public Change take() {
     passed++;
-    return batch.get(next++);
+    return batch[next++];
   }
 
   /** How many events have been taken, or passed over. */
@@ -73,16 +74,16 @@ public final class ChangeQueue {
 
   /** Every change up to this time has been taken. */
   public long through(Timeline timeline) {
-    for (int i = next; i < batch.size(); i++) {
-      if (batch.get(i).process() == timeline) {
-        return batch.get(i).time() - 1;
+    for (int i = next; i < batch.length; i++) {
+      if (batch[i].process() == timeline) {
+        return batch[i].time() - 1;
       }
     }
     return events.through(timeline);
   }
 
   public boolean hasPassed(Base base) {
-    return batch.subList(next, batch.size()).stream().noneMatch(change -> change.isIn(base))
+    return Arrays.stream(batch, next, batch.length).noneMatch(change -> change.isIn(base))
         && events.hasPassed(base);
   }
 
@@ -96,19 +97,18 @@ public final class ChangeQueue {
   }
 
   public long eventsBehind() {
-    return batch.size() - next + events.eventsBehind();
+    return batch.length - next + events.eventsBehind();
   }
 
   public void save(Saver out) {
     events.save(out);
-    out.put(batch.size() - next);
-    batch.subList(next, batch.size()).forEach(change -> change.save(out));
+    out.put(batch.length - next);
+    Arrays.stream(batch, next, batch.length).forEach(change -> change.save(out));
   }
 
   public void load(Loader in) {
     events.load(in);
-    for (int left = in.nextInt(); left > 0; left--) {
-      batch.add(Change.load(in, run));
-    }
+    batch = new Change[in.nextInt()];
+    Arrays.setAll(batch, each -> Change.load(in, run));
   }
 }

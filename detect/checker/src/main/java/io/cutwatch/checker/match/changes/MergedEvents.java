@@ -12,6 +12,7 @@ import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
 import io.cutwatch.history.HistoryFormat;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,7 @@ public final class MergedEvents {
   private final ChangeCursor log;
   private long followedVersion = -1;
   private long readinessVersion = -1;
+  private int lastDrawn;
 
   public MergedEvents(
       Shard shard, List<Interest> interests, Interest splits, Share share, EventOrder order) {
@@ -59,7 +61,7 @@ public final class MergedEvents {
   void poll() {
     // First, since a scan that ends would have the changes that it passed come from the logs too.
     if (!followLogs() && pending.hasEarly()) {
-      pending.arrange(List.of());
+      pending.arrange(new Change[0]);
     }
     if (!order.isHeldSince(readinessVersion)) {
       readinessVersion = run.watermark().version();
@@ -93,8 +95,9 @@ public final class MergedEvents {
     return true;
   }
 
-  private List<Change> readLog() {
-    List<Change> added = new ArrayList<>((int) log.unread());
+  private Change[] readLog() {
+    Change[] added = new Change[(int) log.unread()];
+    int count = 0;
     // The cursor has only this part's buckets.
     boolean isWhole = share.isWhole();
     for (log.rewind(); log.next(); ) {
@@ -103,10 +106,10 @@ public final class MergedEvents {
           && event.type() != HistoryFormat.RESUME
           && (isWhole || share.needs(event.flag(), event.route()))
           && scans.acceptLogged(log.timeline(), event.position())) {
-        added.add(Change.of(run, log.timeline(), event));
+        added[count++] = Change.of(run, log.timeline(), event);
       }
     }
-    return added;
+    return count == added.length ? added : Arrays.copyOf(added, count);
   }
 
   /** Leaves the pending changes, and those in the logs, to scans of their histories. */
@@ -133,19 +136,26 @@ public final class MergedEvents {
     return pending.hasEarly() || scans.hasEarly();
   }
 
-  /** Passes up to so many ready events, adds those of interest, and returns how many it passed. */
-  int draw(int most, List<Change> batch) {
+  /** Passes up to so many ready events, and returns those of interest. */
+  Change[] draw(int most) {
     if (!scans.hasReady()) {
-      return pending.draw(most, batch);
+      Change[] batch = pending.draw(most);
+      lastDrawn = batch.length;
+      return batch;
     }
-    int drawn = 0;
-    for (; drawn < most && hasReady(); drawn++) {
+    List<Change> batch = new ArrayList<>();
+    for (lastDrawn = 0; lastDrawn < most && hasReady(); lastDrawn++) {
       Change change = take();
       if (change != null) {
         batch.add(change);
       }
     }
-    return drawn;
+    return batch.toArray(Change[]::new);
+  }
+
+  /** How many events the last {@link #draw} passed. */
+  int lastDrawn() {
+    return lastDrawn;
   }
 
   private @Nullable Change take() {

@@ -4,7 +4,6 @@ import io.cutwatch.checker.base.Base;
 import io.cutwatch.checker.index.HeapAllowance;
 import io.cutwatch.checker.index.RadixSort;
 import java.util.Arrays;
-import java.util.List;
 import org.agrona.collections.Int2IntHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -47,12 +46,10 @@ final class PendingChanges {
    * Adds these changes, and looks again at which are ready. With many hosts a change waits through
    * many steps for its causes, so it is sorted only once it is ready.
    */
-  void arrange(List<Change> added) {
+  void arrange(Change[] added) {
     int held = size();
-    Change[] all = Arrays.copyOfRange(changes, next, next + held + added.size());
-    for (int i = held; i < all.length; i++) {
-      all[i] = added.get(i - held);
-    }
+    Change[] all = Arrays.copyOfRange(changes, next, next + held + added.length);
+    System.arraycopy(added, 0, all, held, added.length);
     keyBytes = keyBytesOf(all, keyBytes == 0 ? held : 0);
     int ready = 0;
     for (int i = 0; i < all.length; i++) {
@@ -122,15 +119,15 @@ final class PendingChanges {
     return order.rank(changes[next].time(), changes[next].wall(), changes[next].raises());
   }
 
-  /** Takes up to so many ready changes, and returns how many. */
-  int draw(int most, List<Change> batch) {
+  /** Takes up to so many ready changes. */
+  Change[] draw(int most) {
     int count = Math.max(0, Math.min(most, readyEnd - next));
-    batch.addAll(Arrays.asList(changes).subList(next, next + count));
+    Change[] drawn = Arrays.copyOfRange(changes, next, next + count);
     next += count;
     if (count > 0 && size() == 0) {
       clear();
     }
-    return count;
+    return drawn;
   }
 
   Change take() {

@@ -35,7 +35,7 @@ public final class Screening {
 
   /** As {@link KeyIndex#prefetch}. */
   public void prefetch(List<Change> changes) {
-    index.prefetch(families.prefetch(changes) ? changes : List.of(), screens.length == 0);
+    index.prefetch(families.prefetch(changes) ? changes.toArray(new Change[0]) : new Change[0]);
   }
 
   /** As {@link KeyIndex#raise}. */

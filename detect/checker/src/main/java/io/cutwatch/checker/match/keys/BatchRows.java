@@ -5,7 +5,6 @@ import static io.cutwatch.checker.scratch.Scratch.NULL;
 import io.cutwatch.checker.match.changes.Change;
 import io.cutwatch.checker.scratch.Prefetch;
 import io.cutwatch.checker.scratch.Scratch;
-import java.util.List;
 
 /**
  * Finds the rows of a batch of changes, and loads what they will need into the processor's cache.
@@ -16,65 +15,62 @@ final class BatchRows {
   private final Columns columns;
   private final Groups groups;
   private final Prefetch rows;
-  private final TurnList turns;
   private final Prefetch notes;
-  private List<Change> changes = List.of();
+  private Change[] changes = {};
+
+  /** Whether each row is known to be the key's, and is not just likely. */
+  private boolean[] areSure = {};
+
   private int next;
 
-  BatchRows(Scratch scratch, Columns columns, Groups groups, TurnList turns) {
+  BatchRows(Scratch scratch, Columns columns, Groups groups) {
     this.columns = columns;
     this.groups = groups;
     rows = new Prefetch(scratch);
-    this.turns = turns;
     notes = new Prefetch(scratch);
   }
 
   /** As {@link KeyIndex#prefetch}. */
-  void find(List<Change> batch, boolean allCome) {
+  void find(Change[] batch) {
     changes = batch;
     next = 0;
-    int count = batch.size();
+    areSure = batch.length > areSure.length ? new boolean[2 * batch.length] : areSure;
     rows.clear();
     int rowWords = 0;
-    for (int i = 0; i < count; i++) {
-      Change change = batch.get(i);
+    for (Change change : batch) {
       Column column = columns.of(change.flag());
       rows.add(Groups.hash(column, change.key()));
       rowWords = Math.max(rowWords, groups.textAt(column) + change.key().wordCount());
     }
-    groups.loadSlots(rows);
-    for (int i = 0; i < count; i++) {
-      long row = groups.likelyRow(rows.address(i));
-      rows.replace(i, row == NULL && allCome ? rowIfRaised(batch.get(i)) : row);
-    }
+    groups.lookUp(rows);
     rows.load(rowWords);
-    loadNotes();
-  }
-
-  private long rowIfRaised(Change change) {
-    Column column = columns.of(change.flag());
-    return change.raises() && column.hasRivals ? groups.createRow(column, change.key()) : NULL;
-  }
-
-  private void loadNotes() {
     notes.clear();
-    for (int i = 0; i < rows.size(); i++) {
-      Change change = changes.get(i);
-      Column own = columns.of(change.flag());
-      for (Column column : own.row) {
-        long group = groups.group(rows.address(i), column);
-        turns.expect(group, change.raises(), column == own, notes);
-      }
+    for (int i = 0; i < batch.length; i++) {
+      expect(i, batch[i]);
     }
     notes.load(1);
   }
 
+  private void expect(int index, Change change) {
+    // Equal numbers have equal hashes only in rows of one kind. A word that was not loaded is 0.
+    areSure[index] = change.key().number() > 0 && rows.word(index, 0) == change.key().number();
+    Column own = columns.of(change.flag());
+    long raises = change.raises() ? 1 : 0;
+    for (Column column : own.row) {
+      int offset = (int) groups.group(0, column);
+      long isOwn = column == own ? 1 : 0;
+      TurnList.expect(rows, index, offset, raises & isOwn, raises | isOwn, notes);
+    }
+  }
+
   /** NULL if the key has no row. */
   long rowOf(Change change, Column column) {
-    int count = Math.min(changes.size(), rows.size());
-    while (next < count && changes.get(next).time() != change.time()) {
+    while (next < changes.length && changes[next].time() != change.time()) {
       next++;
     }
-    return groups.findRow(column, change.key(), next < count ? rows.address(next++) : NULL);
+    long likely = next < changes.length ? rows.address(next++) : NULL;
+    return groups.isInPlace(likely) && changes[next - 1] == change && areSure[next - 1]
+        ? likely
+        : groups.findRow(column, change.key(), likely);
   }
 }

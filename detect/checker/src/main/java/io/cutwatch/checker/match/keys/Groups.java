@@ -86,9 +86,9 @@ final class Groups {
     return inUse(findRow(column, key, NULL), column);
   }
 
-  /** {@code likely} is what {@link #likelyRow} gave, which may be NULL or out of date. */
+  /** {@code likely} is what {@link #lookUp} gave, which may be NULL or out of date. */
   long findRow(Column column, Key key, long likely) {
-    if (likely > lastRemoved && is(likely, column, key)) {
+    if (isInPlace(likely) && is(likely, column, key)) {
       return likely;
     }
     soughtColumn = column;
@@ -123,13 +123,14 @@ final class Groups {
     return row == NULL || (scratch.get(group + LINK) & KIND_MASK) == 0 ? NULL : group;
   }
 
-  void loadSlots(Prefetch hashes) {
-    hashes.loadSlotsIn(index);
+  /** Replaces each {@link #hash} by its row's likely address. */
+  void lookUp(Prefetch hashes) {
+    hashes.lookUpIn(index);
   }
 
-  /** NULL if no row has this {@link #hash}. */
-  long likelyRow(long hash) {
-    return index.findAny(hash);
+  /** Whether the collector has left the row where it was. False for NULL. */
+  boolean isInPlace(long row) {
+    return row > lastRemoved;
   }
 
   long createRow(Column column, Key key) {
@@ -224,9 +225,8 @@ final class Groups {
     return (link & KIND_MASK) == kind ? link & ADDRESS_MASK : NULL;
   }
 
-  /** Of any kind, for a prefetch, which may have a wrong address and reads nothing from disk. */
-  long peekRecord(long group) {
-    long link = scratch.peek(group + LINK);
+  /** The record, of either kind, that a group's first word leads to; or NULL. It has no branch. */
+  static long recordIn(long link) {
     long hasOne = (link ^ link >>> 1) >>> ADDRESS_BITS & 1;
     return link & ADDRESS_MASK & -hasOne;
   }

@@ -79,8 +79,7 @@ public final class KeyIndex {
     var spaces = new SemiSpaces(shard.scratch());
     columns = new Columns(plan, gated);
     groups = new Groups(shard.scratch(), spaces, columns, watch.limits().setDeadlines());
-    var turnList = new TurnList(shard.scratch(), spaces, groups);
-    batch = new BatchRows(shard.scratch(), columns, groups, turnList);
+    batch = new BatchRows(shard.scratch(), columns, groups);
 
     needsShelves = plan.choosesKeys();
     tracks = new Tracks(shard, spaces, groups, this::shelvesLowered);
@@ -90,7 +89,7 @@ public final class KeyIndex {
     clearings = new Clearings(shard.run());
     succession = new Succession(shard, groups, tracks, deadlines, newcomer);
     var tracking = new Tracking(spaces, groups, tracks, succession, deadlines, clearings, newcomer);
-    turns = new Turns(shard, tracking, turnList);
+    turns = new Turns(shard, tracking);
     log = new HoldLog(watch, tracking);
     var parts = new KeyCollector.Parts(spaces, groups, tracks, turns, log, succession, lastMiss, newcomer);
     collector = new KeyCollector(shard.run(), parts, negated, origin::floor);
@@ -105,13 +104,9 @@ public final class KeyIndex {
     return needsShelves && (groups.isCrowded(group) || !groups.column(group).hasRivals);
   }
 
-  /**
-   * Loads what these changes will need into the processor's cache, many misses at a time.
-   *
-   * @param allCome whether the index will get them all, so that new keys can have their rows now
-   */
-  public void prefetch(List<Change> changes, boolean allCome) {
-    batch.find(changes, allCome);
+  /** Loads what these changes will need into the processor's cache, many misses at a time. */
+  public void prefetch(Change[] changes) {
+    batch.find(changes);
   }
 
   /** Makes this rise the newcomer. Returns its track, or NULL if it can complete no match. */
@@ -126,7 +121,7 @@ public final class KeyIndex {
       return NULL;
     } else if (!column.hasRivals || shelvesLowered(group)) {
       track = raiseInTrack(group, column);
-      if (track != NULL && followsAny(column.twins, row, rise.key())) {
+      if (track != NULL && followsAny(column.twins, column, row, rise.key())) {
         succession.advance(track);
         return NULL;
       }
@@ -160,20 +155,20 @@ public final class KeyIndex {
     long group = groups.group(row, column);
     boolean leads;
     boolean passes;
-    if (column.isPaired() && turns.wereFollowed(group) && followsAny(column.twins, row, key)) {
+    if (column.isPaired() && turns.wereFollowed(group) && followsAny(column.twins, column, row, key)) {
       leads = true;
       passes = true;
       column.countRise(false);
     } else if (column.isOfReaders(thresholds.scoreToLogHolders())) {
       // The writers come first: who follows their last end is then known to follow the cover.
-      passes = followsAny(column.twins, row, key);
+      passes = followsAny(column.twins, column, row, key);
       leads = passes && turns.isPlainlyNext(group);
       column.countRise(turns.hasOpen(group));
     } else {
       leads = turns.isNext(group, column.rivalsItself);
       passes =
-          (leads && (wasTwinFollowed(row, column) || followsEach(column.otherRivals, row, key)))
-              || followsAny(column.twins, row, key);
+          (leads && (wasTwinFollowed(row, column) || followsEach(column.otherRivals, column, row, key)))
+              || followsAny(column.twins, column, row, key);
       column.countRise(!leads);
     }
     if (passes) {
@@ -251,24 +246,24 @@ public final class KeyIndex {
   }
 
   /** Whether the newcomer, which is of another flag, follows the ends of all other holders. */
-  private boolean followsHolders(Column column, long ownRow, Key key) {
-    long group = groups.inUse(groups.findRow(column, key, ownRow), column);
+  private boolean followsHolders(Column column, Column own, long ownRow, Key key) {
+    long group = groups.inUse(column.row == own.row ? ownRow : groups.findRow(column, key, NULL), column);
     return group == NULL
         || (!(column.holdersNeeded > 0 && log.select(group)) && turns.followsOthers(group, column.isPaired()));
   }
 
-  private boolean followsAny(Column[] others, long ownRow, Key key) {
+  private boolean followsAny(Column[] others, Column own, long ownRow, Key key) {
     for (Column other : others) {
-      if (followsHolders(other, ownRow, key)) {
+      if (followsHolders(other, own, ownRow, key)) {
         return true;
       }
     }
     return false;
   }
 
-  private boolean followsEach(Column[] others, long ownRow, Key key) {
+  private boolean followsEach(Column[] others, Column own, long ownRow, Key key) {
     for (Column other : others) {
-      if (!followsHolders(other, ownRow, key)) {
+      if (!followsHolders(other, own, ownRow, key)) {
         return false;
       }
     }

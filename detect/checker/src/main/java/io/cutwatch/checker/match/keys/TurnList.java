@@ -84,16 +84,18 @@ final class TurnList {
     this.groups = groups;
   }
 
-  /** Adds the addresses that a change will need. The group may be wrong, or not in memory. */
-  void expect(long likelyGroup, boolean raises, boolean isOwn, Prefetch loads) {
-    long record = groups.peekRecord(likelyGroup);
-    long likely = scratch.peek(likelyGroup + STATE);
-    long isCrowd = ~likely >>> HistoryDecoder.TIME_BITS & 1;
-    long isRise = raises ? 1 : 0;
-    long isUsed = (-record >>> (Long.SIZE - 1)) & (isOwn ? 1 : isRise);
+  /**
+   * Adds the addresses that a change will need, for the group at this offset in a row that was just
+   * loaded. The last two arguments are bits.
+   */
+  static void expect(Prefetch rows, int row, int offset, long adds, long asks, Prefetch loads) {
+    long record = Groups.recordIn(rows.word(row, offset));
+    long likely = rows.word(row, offset + STATE);
+    long hasRecord = -record >>> (Long.SIZE - 1);
+    long walks = hasRecord & asks & ~likely >>> HistoryDecoder.TIME_BITS;
     long newest = record + FIRST_NOTE + (countIn(likely) + PER_CHUNK - 1) % PER_CHUNK;
-    loads.addIf(newest, isUsed & (isCrowd | (isOwn ? isRise : 0)));
-    loads.addIf(record, isUsed & isCrowd);
+    loads.addIf(newest, (hasRecord & adds) | walks);
+    loads.addIf(record, walks);
   }
 
   /** False if the group has no turn. The methods without a group are about this one. */

@@ -45,7 +45,7 @@ final class Turns {
   private final Newcomer newcomer;
   private final TurnList turn;
 
-  Turns(Shard shard, Tracking tracking, TurnList turn) {
+  Turns(Shard shard, Tracking tracking) {
     run = shard.run();
     effort = shard.effort();
     groups = tracking.groups();
@@ -54,7 +54,7 @@ final class Turns {
     deadlines = tracking.deadlines();
     clearings = tracking.clearings();
     newcomer = tracking.newcomer();
-    this.turn = turn;
+    turn = new TurnList(shard.scratch(), tracking.space(), groups);
   }
 
   /**
