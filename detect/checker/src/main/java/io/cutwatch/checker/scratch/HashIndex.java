@@ -84,8 +84,7 @@ public final class HashIndex {
     if (table == null || 4 * (used + 1) > 3L << table.bits) {
       old = table;
       oldSlotsMoved = 0;
-      table =
-          HashTable.allocate(scratch, old == null ? FIRST_BITS : bitsAfter(old.bits), this);
+      table = HashTable.allocate(scratch, old == null ? FIRST_BITS : bitsAfter(old.bits), this);
       used = 0;
     }
     size++;

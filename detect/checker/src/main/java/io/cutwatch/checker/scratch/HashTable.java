@@ -29,8 +29,6 @@ final class HashTable {
   /** An inbox is emptied when a new entry would lie further from its home, at about 80% full. */
   private static final int MAX_INBOX_PROBES = 48;
 
-
-
   /** Any would do. */
   private static final long NO_HASH = 1;
 
@@ -148,7 +146,9 @@ final class HashTable {
         long[] words = scratch.slab(places[i]);
         int at = places[i] & (PageCache.SLAB_WORDS - 1);
         int end = at + most - (2 * (int) home(hash) & (most - 1));
-        while (at < end && words[at + 1] != NULL && (words[at] != hash || owner.isRemoved(words[at + 1]))) {
+        while (at < end
+            && words[at + 1] != NULL
+            && (words[at] != hash || owner.isRemoved(words[at + 1]))) {
           at += 2;
         }
         found = at < end ? words[at + 1] : NULL;

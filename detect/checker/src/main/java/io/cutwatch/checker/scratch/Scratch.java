@@ -105,7 +105,9 @@ public final class Scratch implements Allocator {
         : 0;
   }
 
-  /** As {@link #placeOf} for so many addresses, with {@link #ABSENT} where {@link #peek} gives 0. */
+  /**
+   * As {@link #placeOf} for so many addresses, with {@link #ABSENT} where {@link #peek} gives 0.
+   */
   void locate(long[] addresses, int[] into, int count) {
     long[] known = places;
     for (int i = 0; i < count; i++) {

@@ -22,7 +22,6 @@ public final class ChangeQueue {
   private final Effort effort;
   private final MergedEvents events;
 
-
   /** A new array each time: a store into an old one would give the collector a card to scan. */
   private Change[] batch = {};
 

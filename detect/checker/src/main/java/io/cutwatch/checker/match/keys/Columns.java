@@ -49,7 +49,8 @@ final class Columns {
     for (Column other : others) {
       other.isCompared = true;
       if (other.row != with.row && other.row.length + with.row.length <= MOST_IN_A_ROW) {
-        Column[] row = Stream.of(with.row, other.row).flatMap(Arrays::stream).toArray(Column[]::new);
+        Column[] row =
+            Stream.of(with.row, other.row).flatMap(Arrays::stream).toArray(Column[]::new);
         for (int place = 0; place < row.length; place++) {
           row[place].row = row;
           row[place].place = place;

@@ -101,7 +101,8 @@ final class Groups {
   }
 
   private boolean is(long row, Column column, Key key) {
-    boolean same = scratch.get(row) == key.number() && flag(row + FIRST_GROUP) == column.row[0].flag;
+    boolean same =
+        scratch.get(row) == key.number() && flag(row + FIRST_GROUP) == column.row[0].flag;
     // The first word of a text is its length, so no word is read that the row lacks.
     for (int i = 0; same && i < key.wordCount(); i++) {
       same = scratch.get(row + textAt(column) + i) == key.word(i);

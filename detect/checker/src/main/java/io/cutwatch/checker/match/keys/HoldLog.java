@@ -22,9 +22,9 @@ import java.util.stream.LongStream;
 import org.agrona.collections.LongArrayList;
 
 /**
- * The intervals of a key of which a watch wants three holders or more, in the order of their rises. Such a
- * <em>hold</em> takes two words beside the last one, where a track for each holder would lie all
- * over the disk. Tracks are brought up to date in batches, or when something needs them.
+ * The intervals of a key of which a watch wants three holders or more, in the order of their rises.
+ * Such a <em>hold</em> takes two words beside the last one, where a track for each holder would lie
+ * all over the disk. Tracks are brought up to date in batches, or when something needs them.
  *
  * <p>A {@link ChainCover} counts the holders. The newest holds are <em>listed</em>, and every open
  * one is among them.

@@ -16,9 +16,9 @@ import org.agrona.collections.LongArrayList;
 
 /**
  * Frees the intervals of a {@link KeyIndex} that ended by the watch's floor, and the keys that this
- * leaves with none. It is an incremental copying collector: between changes it takes a few rows
- * of the old space, in the order in which they lie, and copies what is alive. A row that it has
- * yet to reach is used where it is, so no lookup needs a barrier.
+ * leaves with none. It is an incremental copying collector: between changes it takes a few rows of
+ * the old space, in the order in which they lie, and copies what is alive. A row that it has yet to
+ * reach is used where it is, so no lookup needs a barrier.
  *
  * <p>It leaves the old space alone until the floor has passed the last rise in it. By then a key
  * that is used only once is dead, and is not copied at all.

@@ -91,7 +91,8 @@ public final class KeyIndex {
     var tracking = new Tracking(spaces, groups, tracks, succession, deadlines, clearings, newcomer);
     turns = new Turns(shard, tracking);
     log = new HoldLog(watch, tracking);
-    var parts = new KeyCollector.Parts(spaces, groups, tracks, turns, log, succession, lastMiss, newcomer);
+    var parts =
+        new KeyCollector.Parts(spaces, groups, tracks, turns, log, succession, lastMiss, newcomer);
     collector = new KeyCollector(shard.run(), parts, negated, origin::floor);
   }
 
@@ -155,7 +156,9 @@ public final class KeyIndex {
     long group = groups.group(row, column);
     boolean leads;
     boolean passes;
-    if (column.isPaired() && turns.wereFollowed(group) && followsAny(column.twins, column, row, key)) {
+    if (column.isPaired()
+        && turns.wereFollowed(group)
+        && followsAny(column.twins, column, row, key)) {
       leads = true;
       passes = true;
       column.countRise(false);
@@ -167,7 +170,9 @@ public final class KeyIndex {
     } else {
       leads = turns.isNext(group, column.rivalsItself);
       passes =
-          (leads && (wasTwinFollowed(row, column) || followsEach(column.otherRivals, column, row, key)))
+          (leads
+                  && (wasTwinFollowed(row, column)
+                      || followsEach(column.otherRivals, column, row, key)))
               || followsAny(column.twins, column, row, key);
       column.countRise(!leads);
     }
@@ -247,9 +252,11 @@ public final class KeyIndex {
 
   /** Whether the newcomer, which is of another flag, follows the ends of all other holders. */
   private boolean followsHolders(Column column, Column own, long ownRow, Key key) {
-    long group = groups.inUse(column.row == own.row ? ownRow : groups.findRow(column, key, NULL), column);
+    long group =
+        groups.inUse(column.row == own.row ? ownRow : groups.findRow(column, key, NULL), column);
     return group == NULL
-        || (!(column.holdersNeeded > 0 && log.select(group)) && turns.followsOthers(group, column.isPaired()));
+        || (!(column.holdersNeeded > 0 && log.select(group))
+            && turns.followsOthers(group, column.isPaired()));
   }
 
   private boolean followsAny(Column[] others, Column own, long ownRow, Key key) {

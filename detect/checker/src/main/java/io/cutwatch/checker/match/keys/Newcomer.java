@@ -73,7 +73,8 @@ public final class Newcomer {
 
   /** As {@link Handoffs#isKnown}. */
   boolean isKnownToFollow(int timeline, long time) {
-    return timeline == process || (time < start && handoffs.isKnown(process, start, timeline, time));
+    return timeline == process
+        || (time < start && handoffs.isKnown(process, start, timeline, time));
   }
 
   public boolean isHidden(long point) {

@@ -120,8 +120,7 @@ final class Turns {
     boolean isRival = asker == Asker.RIVAL;
     turn.toLatest(group);
     int count = turn.count();
-    int least =
-        isRival || newcomer.isPast(deadlines.ofEnded(group)) ? 0 : count - MAX_OWN_ASKED;
+    int least = isRival || newcomer.isPast(deadlines.ofEnded(group)) ? 0 : count - MAX_OWN_ASKED;
     long cover = turn.cover();
     int covered = cover == 0 ? -1 : turn.covered();
     int coveredNow = count;
@@ -150,7 +149,8 @@ final class Turns {
 
   private boolean followsTracks(long group, Asker asker, int covered) {
     boolean hasTracks = groups.holders(group) > 0;
-    if (hasTracks && (asker == Asker.READER || !succession.followsAll(group, asker == Asker.RIVAL))) {
+    if (hasTracks
+        && (asker == Asker.READER || !succession.followsAll(group, asker == Asker.RIVAL))) {
       return false;
     }
     if (asker == Asker.RIVAL && (hasTracks || covered > 1)) {
@@ -159,7 +159,9 @@ final class Turns {
     return true;
   }
 
-  /** Whether another process has a turn open. That of a dead one can expire, but only in a track. */
+  /**
+   * Whether another process has a turn open. That of a dead one can expire, but only in a track.
+   */
   private boolean isHeld(long group, Asker asker, boolean rivals) {
     for (boolean found = turn.toLatestOpen(group); found; found = turn.toEarlierOpen()) {
       if (asker == Asker.READER) {
@@ -282,7 +284,8 @@ final class Turns {
     turn.clear(group);
   }
 
-  private void enter(long group, TurnList.Copy all, int from, int to, long deadline, boolean admit) {
+  private void enter(
+      long group, TurnList.Copy all, int from, int to, long deadline, boolean admit) {
     long[] starts = Arrays.copyOfRange(all.starts(), from, to);
     long[] ends = new long[starts.length];
     for (int i = 0; i < ends.length; i++) {
