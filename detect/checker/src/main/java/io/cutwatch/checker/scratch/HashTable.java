@@ -105,7 +105,7 @@ final class HashTable {
       long stop = Math.min(end, (slot | (inPage - 1)) + 1);
       for (int at = place & (PageCache.SLAB_WORDS - 1); slot < stop; slot++, at += 2) {
         long value = words[at + 1];
-        if (words[at] == hash | (value >= 0 & value < limit)) {
+        if (words[at] == hash || (value >= 0 && value < limit)) {
           seen = value;
           return slot;
         }
