@@ -142,6 +142,13 @@ public final class Scratch implements Allocator {
     cache.slabs[place >>> SLAB_SHIFT][inSlab(place, address)] = value;
   }
 
+  /** The lowest word first. */
+  public void copy(long from, long to, int words) {
+    for (int word = 0; word < words; word++) {
+      set(to + word, get(from + word));
+    }
+  }
+
   private static int pageOf(long address) {
     return (int) (address >>> PAGE_SHIFT);
   }

@@ -55,6 +55,9 @@ final class BatchRows {
     // Equal numbers have equal hashes only in rows of one kind. A word that was not loaded is 0.
     areSure[index] = change.key().number() > 0 && rows.word(index, 0) == change.key().number();
     Column own = columns.of(change.flag());
+    if (own.holdersNeeded > 0) {
+      notes.add(rows.word(index, (int) groups.group(0, own) + groups.countedAt()));
+    }
     long raises = change.raises() ? 1 : 0;
     for (Column column : own.row) {
       int offset = (int) groups.group(0, column);

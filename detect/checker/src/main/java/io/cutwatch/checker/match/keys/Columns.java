@@ -40,7 +40,7 @@ final class Columns {
     rivals.clear(column.flag);
     column.otherRivals = compared(rivals, column);
     column.twins = compared(plan.otherTwinsOf(column.flag), column);
-    boolean isCounted = column.twins.length == 0 && holders > 2 && holders <= HoldLog.MAX_COUNTED;
+    boolean isCounted = column.twins.length == 0 && holders > 2 && holders <= CountedHolds.MAX_COUNTED;
     column.holdersNeeded = isCounted ? holders : 0;
   }
 
@@ -69,6 +69,10 @@ final class Columns {
     Column column = byFlag.computeIfAbsent(flag, Column::new);
     recent[flag / 2 & (RECENT - 1)] = column;
     return column;
+  }
+
+  boolean anyIsCounted() {
+    return byFlag.values().stream().anyMatch(column -> column.holdersNeeded > 0);
   }
 
   List<Column> compared() {

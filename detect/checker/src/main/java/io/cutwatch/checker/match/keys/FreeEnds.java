@@ -71,7 +71,7 @@ final class FreeEnds {
 
   /** Copies the record to a new one, and selects that. */
   void moveTo(long address) {
-    copy(record, address, SIZE);
+    scratch.copy(record, address, SIZE);
     record = address;
     moveArray(size);
   }
@@ -79,16 +79,10 @@ final class FreeEnds {
   private void moveArray(int newRoom) {
     room = Math.max(1, newRoom);
     long to = room == 1 ? record + FIRST : space.allocate(Arena.NOTES, (long) HOLD_WORDS * room);
-    copy(array, to, HOLD_WORDS * size);
+    scratch.copy(array, to, HOLD_WORDS * size);
     array = to;
     set(ARRAY, to);
     resize(size);
-  }
-
-  private void copy(long from, long to, int words) {
-    for (int word = 0; word < words; word++) {
-      scratch.set(to + word, scratch.get(from + word));
-    }
   }
 
   private void resize(int newSize) {
@@ -115,7 +109,7 @@ final class FreeEnds {
   /** The last one takes its place. */
   void remove(int hold) {
     resize(size - 1);
-    copy(address(size), address(hold), hold < size ? HOLD_WORDS : 0);
+    scratch.copy(address(size), address(hold), hold < size ? HOLD_WORDS : 0);
   }
 
   private long address(int hold) {

@@ -22,14 +22,14 @@ import java.util.function.LongPredicate;
  * each flag that its {@link Columns} put there. That is all that a key with one interval takes.
  * Rows lie side by side in the order in which their keys came, and a hash index leads to them.
  *
- * <p>A group's link leads to its <em>record</em>, which is the notes of its {@link TurnList} or its
- * {@link HoldLog}. The first word there, or the link itself if there is no record, leads to its
- * <em>holders</em>: a small hash table of the processes that have a track.
+ * <p>A group's link leads to the notes of its {@link TurnList}. The first word there, or the link
+ * itself if there are no notes, leads to its <em>holders</em>: a small hash table of the processes
+ * that have a track.
  *
  * <pre>
  * row:      key's number; groups; the key's text if it has no number
- * group:    flag, kind of record and link; {@link TurnList}; then {@link Deadlines} if
- *           the watch has those
+ * group:    flag, is in use, has notes, link; {@link TurnList}; then, if the watch has such,
+ *           {@link Deadlines} and the address of its {@link CountedHolds}
  * holders:  five words for {@link Succession}, whether it is crowded, table, size; made with the first track
  * table:    (timeline + 1) * 2^40 + track, or 0
  * </pre>
@@ -48,14 +48,11 @@ final class Groups {
   static final int ADDRESS_BITS = 40;
   private static final long ADDRESS_MASK = (1L << ADDRESS_BITS) - 1;
 
-  // The kinds of record. A group that is not in use has none of them.
-  static final long NOTES = 1L << ADDRESS_BITS;
-  static final long HOLD_LOG = 2L << ADDRESS_BITS;
-
-  private static final long NO_RECORD = 3L << ADDRESS_BITS;
-  private static final long KIND_MASK = 3L << ADDRESS_BITS;
+  private static final long HAS_NOTES = 1L << ADDRESS_BITS;
+  private static final long IN_USE = HAS_NOTES << 1;
   private static final int FLAG_SHIFT = ADDRESS_BITS + 2;
 
+  private final int countedAt;
   private final int groupWords;
   private final Scratch scratch;
   private final Allocator space;
@@ -69,7 +66,8 @@ final class Groups {
   private Key soughtKey = Key.NONE;
 
   Groups(Scratch scratch, Allocator space, Columns columns, boolean withDeadlines) {
-    groupWords = DEADLINES + (withDeadlines ? Deadlines.WORDS : 0);
+    countedAt = DEADLINES + (withDeadlines ? Deadlines.WORDS : 0);
+    groupWords = countedAt + (columns.anyIsCounted() ? 1 : 0);
     this.space = space;
     this.scratch = scratch;
     this.columns = columns;
@@ -121,7 +119,7 @@ final class Groups {
   /** The column's group; or NULL if the row is, or if the flag was never raised with its key. */
   long inUse(long row, Column column) {
     long group = group(row, column);
-    return row == NULL || (scratch.get(group + LINK) & KIND_MASK) == 0 ? NULL : group;
+    return row == NULL || (scratch.get(group + LINK) & IN_USE) == 0 ? NULL : group;
   }
 
   /** Replaces each {@link #hash} by its row's likely address. */
@@ -153,8 +151,8 @@ final class Groups {
   long use(long row, Column column) {
     long group = group(row, column);
     long link = scratch.get(group + LINK);
-    if ((link & KIND_MASK) == 0) {
-      scratch.set(group + LINK, link | NO_RECORD);
+    if ((link & IN_USE) == 0) {
+      scratch.set(group + LINK, link | IN_USE);
     }
     return group;
   }
@@ -172,9 +170,7 @@ final class Groups {
   /** Begins to use the group of another row in place of this one. It has no holder yet. */
   long copyEmpty(long group, long otherRow) {
     long copy = use(otherRow, columns.of(flag(group)));
-    for (int word = DEADLINES; word < groupWords; word++) {
-      scratch.set(copy + word, scratch.get(group + word));
-    }
+    scratch.copy(group + DEADLINES, copy + DEADLINES, countedAt - DEADLINES);
     return copy;
   }
 
@@ -216,30 +212,36 @@ final class Groups {
   }
 
   private long holdersLink(long group) {
-    long link = scratch.get(group + LINK);
-    return (link & KIND_MASK) == NO_RECORD ? group + LINK : link & ADDRESS_MASK;
+    long notes = notes(group);
+    return notes == NULL ? group + LINK : notes;
   }
 
-  /** NULL if the group has no record of that kind. */
-  long record(long group, long kind) {
-    long link = scratch.get(group + LINK);
-    return (link & KIND_MASK) == kind ? link & ADDRESS_MASK : NULL;
+  /** NULL if it has none. */
+  long notes(long group) {
+    return notesIn(scratch.get(group + LINK));
   }
 
-  /** The record, of either kind, that a group's first word leads to; or NULL. It has no branch. */
-  static long recordIn(long link) {
-    long hasOne = (link ^ link >>> 1) >>> ADDRESS_BITS & 1;
-    return link & ADDRESS_MASK & -hasOne;
+  /** The same by the group's first word, with no branch. */
+  static long notesIn(long link) {
+    return link & ADDRESS_MASK & -(link >>> ADDRESS_BITS & 1);
   }
 
-  /** NULL leaves it with none. */
-  void setRecord(long group, long kind, long record) {
-    long holders = succession(group);
-    long flag = (long) flag(group) << FLAG_SHIFT;
-    scratch.set(group + LINK, flag | (record == NULL ? NO_RECORD | holders : kind | record));
-    if (record != NULL) {
-      scratch.set(record, holders);
-    }
+  void setNotes(long group, long notes) {
+    scratch.set(notes, succession(group));
+    scratch.set(group + LINK, (long) flag(group) << FLAG_SHIFT | IN_USE | HAS_NOTES | notes);
+  }
+
+  /** The record of its {@link CountedHolds}, or NULL. */
+  long counted(long group) {
+    return countedAt == groupWords ? NULL : scratch.get(group + countedAt);
+  }
+
+  void setCounted(long group, long record) {
+    scratch.set(group + countedAt, record);
+  }
+
+  int countedAt() {
+    return countedAt;
   }
 
   /** NULL if the group is, or if that process never held it. */

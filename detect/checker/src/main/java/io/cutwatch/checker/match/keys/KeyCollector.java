@@ -33,7 +33,7 @@ public final class KeyCollector {
       Groups groups,
       Tracks tracks,
       Turns turns,
-      HoldLog log,
+      CountedHolds counted,
       Succession succession,
       LastMiss lastMiss,
       Newcomer newcomer) {}
@@ -144,39 +144,30 @@ public final class KeyCollector {
   /** Returns the new group, or NULL if nothing of this one is alive. */
   private long copy(long group) {
     boolean keepsLast = negated.get(groups.flag(group));
-    if (parts.log.select(group)) {
-      return copyWithLog(group, keepsLast);
-    }
+    boolean isCounted = parts.counted.select(group);
     turns.endCleared(group);
-    listHolders(group);
-    if (keepsLast || hasLiveHolder()) {
-      turns.enterInTracks(group);
-      listHolders(group);
-      return copyTracks(group, keepsLast);
-    }
-    holders.forEachOrderedLong(tracks::unlink);
-    if (!turns.outlast(group, floor)) {
-      return NULL;
-    }
-    long copy = copyEmpty(group);
-    turns.move(group, copy, floor);
-    return copy;
-  }
-
-  private long copyWithLog(long group, boolean keepsLast) {
-    if (keepsLast) {
-      parts.log.enterInTracks();
-    }
     listHolders(group);
     long copy;
     if (keepsLast || hasLiveHolder()) {
+      turns.enterInTracks(group);
+      if (isCounted && keepsLast) {
+        parts.counted.enterInTracks();
+      }
+      listHolders(group);
       copy = copyTracks(group, keepsLast);
     } else {
       holders.forEachOrderedLong(tracks::unlink);
-      copy = parts.log.outlasts(floor) ? copyEmpty(group) : NULL;
+      boolean hasTurns = turns.outlast(group, floor);
+      if (!hasTurns && !(isCounted && parts.counted.count() > 0)) {
+        return NULL;
+      }
+      copy = copyEmpty(group);
+      if (hasTurns) {
+        turns.move(group, copy, floor);
+      }
     }
-    if (copy != NULL) {
-      parts.log.move(copy, floor);
+    if (isCounted) {
+      parts.counted.move(copy);
     }
     return copy;
   }

@@ -44,7 +44,7 @@ public final class KeyIndex {
   private final Deadlines deadlines;
   private final Clearings clearings;
   private final Turns turns;
-  private final HoldLog log;
+  private final CountedHolds counted;
   private final BatchRows batch;
   private final Origin origin;
   private final Outages outages;
@@ -90,9 +90,9 @@ public final class KeyIndex {
     succession = new Succession(shard, groups, tracks, deadlines, newcomer);
     var tracking = new Tracking(spaces, groups, tracks, succession, deadlines, clearings, newcomer);
     turns = new Turns(shard, tracking);
-    log = new HoldLog(watch, tracking);
+    counted = new CountedHolds(watch, tracking, turns);
     var parts =
-        new KeyCollector.Parts(spaces, groups, tracks, turns, log, succession, lastMiss, newcomer);
+        new KeyCollector.Parts(spaces, groups, tracks, turns, counted, succession, lastMiss, newcomer);
     collector = new KeyCollector(shard.run(), parts, negated, origin::floor);
   }
 
@@ -118,7 +118,7 @@ public final class KeyIndex {
     row = row == NULL ? groups.createRow(column, rise.key()) : row;
     long group = groups.use(row, column);
     long track;
-    if (isRepeat(group, column)) {
+    if (isRepeat(group)) {
       return NULL;
     } else if (!column.hasRivals || shelvesLowered(group)) {
       track = raiseInTrack(group, column);
@@ -126,8 +126,8 @@ public final class KeyIndex {
         succession.advance(track);
         return NULL;
       }
-    } else if (column.holdersNeeded > 0 && selectLogWithRoom(group)) {
-      track = raiseInLog(group, column);
+    } else if (column.holdersNeeded > 0 && counted.selectWithRoom(group)) {
+      track = raiseAmongCounted(group, column);
     } else {
       track = takesTurn(row, column, rise.key()) ? NULL : raiseInTrack(group, column);
     }
@@ -141,14 +141,10 @@ public final class KeyIndex {
   }
 
   /** A further thread's hold repeats the raise, and so does a probe that has forgotten the key. */
-  private boolean isRepeat(long group, Column column) {
-    if (column.holdersNeeded == 0 || !log.select(group)) {
-      return turns.isHeldByNewcomer(group);
-    }
-    // Only its track has it if it has expired, as under FOR.
-    return log.isHeldBy(newcomer.timeline())
-        || (newcomer.isPast(newcomer.deadlineOfLife(newcomer.point()))
-            && tracks.isUp(groups.track(group, newcomer.timeline())));
+  private boolean isRepeat(long group) {
+    return counted.select(group)
+        ? counted.isHeldBy(newcomer.timeline())
+        : turns.isHeldByNewcomer(group);
   }
 
   /** Returns false, and adds no turn, unless the newcomer is shown to complete no match. */
@@ -206,8 +202,8 @@ public final class KeyIndex {
     if (group == NULL || !groups.column(group).hasRivals) {
       return;
     }
-    if (log.select(group)) {
-      log.discard();
+    if (counted.select(group)) {
+      counted.discard();
     }
     turns.enterInTracks(group);
     groups.markCrowded(group);
@@ -222,29 +218,17 @@ public final class KeyIndex {
     succession.markIfCrowded(group);
   }
 
-  /** False if the group has too many holders for a {@link HoldLog}. */
-  private boolean selectLogWithRoom(long group) {
-    if (log.select(group)) {
-      if (log.hasRoom()) {
-        return true;
-      }
-      log.discard();
-    }
-    turns.enterInTracks(group);
-    return log.create(group);
-  }
-
-  private long raiseInLog(long group, Column column) {
-    if (log.addNewcomer(column.holdersNeeded) && deadlines.arePassed(group)) {
+  private long raiseAmongCounted(long group, Column column) {
+    if (counted.addNewcomer(column.holdersNeeded) && deadlines.arePassed(group)) {
       return NULL;
     }
-    log.enterInTracks();
+    counted.enterInTracks();
     return groups.track(group, newcomer.timeline());
   }
 
   private void enterInTracks(long group) {
-    if (group != NULL && log.select(group)) {
-      log.enterInTracks();
+    if (group != NULL && counted.select(group)) {
+      counted.enterInTracks();
     } else {
       turns.enterInTracks(group);
     }
@@ -255,7 +239,7 @@ public final class KeyIndex {
     long group =
         groups.inUse(column.row == own.row ? ownRow : groups.findRow(column, key, NULL), column);
     return group == NULL
-        || (!(column.holdersNeeded > 0 && log.select(group))
+        || (groups.counted(group) == NULL
             && turns.followsOthers(group, column.isPaired()));
   }
 
@@ -287,8 +271,8 @@ public final class KeyIndex {
     }
     long time = fall.time();
     long deadline = deadlines.end(group, fall.wall());
-    boolean hasLog = column.holdersNeeded > 0 && log.select(group);
-    if (!(hasLog ? log.end(process, time, deadline) : turns.end(group, process, time))) {
+    boolean isCounted = counted.select(group);
+    if (!(isCounted ? counted.end(process, time, deadline) : turns.end(group, process, time))) {
       long track = groups.track(group, process);
       if (tracks.isUp(track)) {
         tracks.toggle(track, time, deadline);
@@ -457,7 +441,7 @@ public final class KeyIndex {
 
   public void save(Saver out) {
     groups.save(out);
-    log.save(out);
+    counted.save(out);
     tracks.save(out);
     clearings.save(out);
     lastMiss.save(out);
@@ -466,7 +450,7 @@ public final class KeyIndex {
 
   public void load(Loader in) {
     groups.load(in);
-    log.load(in);
+    counted.load(in);
     tracks.load(in);
     clearings.load(in);
     lastMiss.load(in);

@@ -97,7 +97,7 @@ public final class Succession {
   public void advance(long track) {
     long group = tracks.group(track);
     long stale = scratch.get(word(group, STALE));
-    if (stale == 0 || hasLog(group)) {
+    if (stale == 0 || groups.counted(group) != NULL) {
       return;
     }
     boolean missed = (stale & MISSED) != 0 || !followsBarrier(group);
@@ -152,10 +152,6 @@ public final class Succession {
 
   private long lastOf(long track) {
     return PackedPoint.of(tracks.timeline(track).number(), tracks.lastTime(track));
-  }
-
-  private boolean hasLog(long group) {
-    return groups.record(group, Groups.HOLD_LOG) != NULL;
   }
 
   private boolean needsBarrier(long group) {

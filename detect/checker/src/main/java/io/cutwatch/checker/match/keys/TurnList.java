@@ -89,13 +89,13 @@ final class TurnList {
    * loaded. The last two arguments are bits.
    */
   static void expect(Prefetch rows, int row, int offset, long adds, long asks, Prefetch loads) {
-    long record = Groups.recordIn(rows.word(row, offset));
+    long notes = Groups.notesIn(rows.word(row, offset));
     long likely = rows.word(row, offset + STATE);
-    long hasRecord = -record >>> (Long.SIZE - 1);
-    long walks = hasRecord & asks & ~likely >>> HistoryDecoder.TIME_BITS;
-    long newest = record + FIRST_NOTE + (countIn(likely) + PER_CHUNK - 1) % PER_CHUNK;
-    loads.addIf(newest, (hasRecord & adds) | walks);
-    loads.addIf(record, walks);
+    long hasNotes = -notes >>> (Long.SIZE - 1);
+    long walks = hasNotes & asks & ~likely >>> HistoryDecoder.TIME_BITS;
+    long newest = notes + FIRST_NOTE + (countIn(likely) + PER_CHUNK - 1) % PER_CHUNK;
+    loads.addIf(newest, (hasNotes & adds) | walks);
+    loads.addIf(notes, walks);
   }
 
   /** False if the group has no turn. The methods without a group are about this one. */
@@ -185,7 +185,7 @@ final class TurnList {
   }
 
   private long notes() {
-    return groups.record(group, Groups.NOTES);
+    return groups.notes(group);
   }
 
   /** Ends the turn that the cursor is at, which is open, and returns true, if its length fits. */
@@ -243,22 +243,16 @@ final class TurnList {
     if (notes == NULL || number == PER_SHORT_NOTES) {
       long longer =
           space.allocate(Arena.NOTES, notes == NULL ? FIRST_NOTE + PER_SHORT_NOTES : CHUNK_WORDS);
-      groups.setRecord(group, Groups.NOTES, longer);
-      copyWords(notes, longer, notes == NULL ? 0 : FIRST_NOTE + number);
+      groups.setNotes(group, longer);
+      scratch.copy(notes, longer, notes == NULL ? 0 : FIRST_NOTE + number);
       return longer;
     }
     if (number > 0 && number % PER_CHUNK == 0) {
       long full = space.allocate(Arena.TURNS, CHUNK_WORDS);
-      copyWords(notes + FIRST_NOTE, full + FIRST_NOTE, CHUNK_WORDS - FIRST_NOTE);
+      scratch.copy(notes + FIRST_NOTE, full + FIRST_NOTE, CHUNK_WORDS - FIRST_NOTE);
       scratch.set(notes + CHUNK_BEFORE, full);
     }
     return notes;
-  }
-
-  private void copyWords(long from, long to, int words) {
-    for (int word = 0; word < words; word++) {
-      scratch.set(to + word, scratch.get(from + word));
-    }
   }
 
   /** A {@link PackedPoint} word, or 0, that follows the tracks and the {@link #covered} turns. */

@@ -181,17 +181,30 @@ final class Turns {
     return false;
   }
 
+  boolean hasAny(long group) {
+    return turn.toLatest(group);
+  }
+
   boolean hasOpen(long group) {
     return turn.toLatestOpen(group);
   }
 
   /** For a newcomer that can complete no match. */
   void begin(long group, boolean leads) {
-    if (!turn.add(group, newcomer.point(), 0, leads)) {
-      enterInTracks(group);
-      turn.add(group, newcomer.point(), 0, leads);
-    }
+    add(group, newcomer.point(), 0, leads);
     deadlines.beginTurn(group);
+  }
+
+  /** For one of the {@link CountedHolds}. */
+  void addEnded(long group, long start, long end) {
+    add(group, start, end, false);
+  }
+
+  private void add(long group, long start, long end, boolean leads) {
+    if (!turn.add(group, start, end, leads)) {
+      enterInTracks(group);
+      turn.add(group, start, end, leads);
+    }
   }
 
   /** Ends the holder's turn. If it returns false, the holder's track may be up. */
@@ -212,11 +225,8 @@ final class Turns {
     if (toOpenOf(group, holder)) {
       return true;
     }
-    // A turn that leads leaves a track up only if that has expired, as under FOR.
-    boolean mayBeUp =
-        !turn.anyLeads()
-            || (deadlines.apply() && newcomer.isPast(newcomer.deadlineOfLife(newcomer.point())));
-    return mayBeUp && tracks.isUp(groups.track(group, holder));
+    // A turn that leads leaves a track up only if that has expired.
+    return (deadlines.apply() || !turn.anyLeads()) && tracks.isUp(groups.track(group, holder));
   }
 
   private boolean toOpenOf(long group, int holder) {
