@@ -19,7 +19,7 @@ final class Columns {
   private final @Nullable Column[] recent = new Column[RECENT];
 
   /** {@code gated}: a {@code Gate} needs to see every overlap of terms that share a variable. */
-  Columns(JoinPlan plan, boolean gated) {
+  void arrange(JoinPlan plan, boolean gated) {
     for (int flag : plan.contestedFlags().stream().toArray()) {
       of(flag).isContested = true;
       if (!plan.isLong() && (!gated || plan.hasOnlyVariableKeys(flag))) {

@@ -33,11 +33,8 @@ final class CountedHolds implements OpenHolds {
   private static final int PREDECESSOR = 1;
   private static final int NONE = -1;
 
-  /** Bounds the work of one change. */
-  private static final int MAX_OPEN = 2048;
-
-  /** A watch for more holders than this gets no cover. */
-  static final int MAX_COUNTED = MAX_OPEN / 2;
+  /** A watch for more holders than this gets no cover, and nor does a key with twice as many. */
+  static final int MAX_COUNTED = 1024;
 
   private final Scratch scratch;
   private final Allocator space;
@@ -50,6 +47,7 @@ final class CountedHolds implements OpenHolds {
   private final Newcomer newcomer;
   private final ChainCover chains;
   private final int holdWords;
+  private final int maxOpen;
 
   private long group;
   private long record;
@@ -68,6 +66,7 @@ final class CountedHolds implements OpenHolds {
     newcomer = tracking.newcomer();
     chains = new ChainCover(watch, newcomer, space, this);
     holdWords = deadlines.apply() ? 2 : 1;
+    maxOpen = 2 * watch.run().thresholds().cap(MAX_COUNTED);
   }
 
   /** False if the group's holds are not counted. */
@@ -98,7 +97,7 @@ final class CountedHolds implements OpenHolds {
 
   /** Selects the group for a rise. False if it has, or has had, too many holders to count. */
   boolean selectWithRoom(long newGroup) {
-    if (select(newGroup) && count == MAX_OPEN) {
+    if (select(newGroup) && count == maxOpen) {
       discard();
     } else if (record == NULL && groups.holders(group) == 0 && !turns.hasAny(group)) {
       groups.setCounted(group, newRecord());

@@ -35,7 +35,7 @@ public final class KeyIndex {
     void enter(@Nullable Timeline process, int flag, Key key);
   }
 
-  private final Columns columns;
+  private final Columns columns = new Columns();
   private final Groups groups;
   private final Tracks tracks;
   private final LastMiss lastMiss;
@@ -77,7 +77,7 @@ public final class KeyIndex {
     thresholds = shard.run().thresholds();
     numbering = new Numbering(shard.effort(), thresholds);
     var spaces = new SemiSpaces(shard.scratch());
-    columns = new Columns(plan, gated);
+    columns.arrange(plan, gated);
     groups = new Groups(shard.scratch(), spaces, columns, watch.limits().setDeadlines());
     batch = new BatchRows(shard.scratch(), columns, groups);
 

@@ -3,6 +3,7 @@ package io.cutwatch.checker.match.keys;
 import static io.cutwatch.checker.scratch.Scratch.NULL;
 
 import io.cutwatch.checker.index.PackedPoint;
+import io.cutwatch.checker.index.Thresholds;
 import io.cutwatch.checker.scratch.Allocator;
 import io.cutwatch.checker.scratch.Prefetch;
 import io.cutwatch.checker.scratch.Scratch;
@@ -34,9 +35,6 @@ final class TurnList {
   private static final int COUNT_SHIFT = HistoryDecoder.TIME_BITS + 3;
   private static final int COUNT_BITS = 12;
 
-  /** Bounds the work that an overlap has to catch up on. */
-  private static final int MAX_COUNT = (1 << COUNT_BITS) - 1;
-
   private static final long ONE_OPEN = 1L << Groups.ADDRESS_BITS;
   private static final int COVERED_SHIFT = Groups.ADDRESS_BITS + COUNT_BITS;
   private static final int COVER = 1;
@@ -65,6 +63,11 @@ final class TurnList {
   private final Allocator space;
   private final Groups groups;
 
+  /** Bounds the work that an overlap has to catch up on. */
+  private final int maxCount;
+
+  private final long maxLength;
+
   // The turn that the cursor is at.
   int holder;
   long start;
@@ -78,7 +81,9 @@ final class TurnList {
   private long note;
   private int openLeft;
 
-  TurnList(Scratch scratch, Allocator space, Groups groups) {
+  TurnList(Scratch scratch, Allocator space, Groups groups, Thresholds thresholds) {
+    maxCount = 16 * thresholds.cap(1 << (COUNT_BITS - 4)) - 1;
+    maxLength = 64L * thresholds.cap(1 << (LENGTH_BITS - 6)) - 1;
     this.scratch = scratch;
     this.space = space;
     this.groups = groups;
@@ -160,7 +165,7 @@ final class TurnList {
   int openNoted() {
     return (state & LATEST_LEADS) != 0 || count() < 2
         ? 0
-        : (int) (scratch.get(notes()) >>> Groups.ADDRESS_BITS) & MAX_COUNT;
+        : (int) (scratch.get(notes()) >>> Groups.ADDRESS_BITS) & ((1 << COUNT_BITS) - 1);
   }
 
   long point() {
@@ -197,7 +202,7 @@ final class TurnList {
       return true;
     }
     long length = time - start + 1;
-    boolean fits = length >>> LENGTH_BITS == 0;
+    boolean fits = length <= maxLength;
     if (fits) {
       scratch.set(note, scratch.get(note) | length << DISTANCE_BITS);
       scratch.set(notes(), scratch.get(notes()) - ONE_OPEN);
@@ -207,7 +212,7 @@ final class TurnList {
 
   /** Returns false, and adds nothing, if the turns so far must first go into tracks. */
   boolean add(long to, long point, long itsEnd, boolean itLeads) {
-    if (toLatest(to) && !(count() < MAX_COUNT && noteLatest(PackedPoint.time(point)))) {
+    if (toLatest(to) && !(count() < maxCount && noteLatest(PackedPoint.time(point)))) {
       return false;
     }
     long marks = itLeads ? LATEST_LEADS | ANY_LEADS : state & ANY_LEADS;
@@ -224,7 +229,7 @@ final class TurnList {
   private boolean noteLatest(long nextStart) {
     long length = end == 0 ? 0 : end - start + 1;
     long distance = nextStart - start - LEAST_DISTANCE;
-    if (length >>> LENGTH_BITS != 0 || distance >>> DISTANCE_BITS != 0) {
+    if (length > maxLength || distance >>> DISTANCE_BITS != 0) {
       return false;
     }
     int number = count() - 1;

@@ -44,6 +44,7 @@ final class Turns {
   private final Clearings clearings;
   private final Newcomer newcomer;
   private final TurnList turn;
+  private final int maxPassed;
 
   Turns(Shard shard, Tracking tracking) {
     run = shard.run();
@@ -54,7 +55,8 @@ final class Turns {
     deadlines = tracking.deadlines();
     clearings = tracking.clearings();
     newcomer = tracking.newcomer();
-    turn = new TurnList(shard.scratch(), tracking.space(), groups);
+    turn = new TurnList(shard.scratch(), tracking.space(), groups, run.thresholds());
+    maxPassed = run.thresholds().cap(MAX_PASSED);
   }
 
   /**
@@ -235,7 +237,7 @@ final class Turns {
     while (found && turn.holder != holder) {
       found = turn.toEarlierOpen();
     }
-    if (turn.passed() > MAX_PASSED && turn.passed() > MAX_PASSED + 4 * turn.openNoted()) {
+    if (turn.passed() > maxPassed && turn.passed() > maxPassed + 4 * turn.openNoted()) {
       enterInTracks(group);
       return turn.toLatestOpen(group);
     }
