@@ -40,7 +40,8 @@ final class Columns {
     rivals.clear(column.flag);
     column.otherRivals = compared(rivals, column);
     column.twins = compared(plan.otherTwinsOf(column.flag), column);
-    boolean isCounted = column.twins.length == 0 && holders > 2 && holders <= CountedHolds.MAX_COUNTED;
+    boolean isCounted =
+        column.twins.length == 0 && holders > 2 && holders <= CountedHolds.MAX_COUNTED;
     column.holdersNeeded = isCounted ? holders : 0;
   }
 

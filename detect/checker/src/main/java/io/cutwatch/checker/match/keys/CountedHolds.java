@@ -161,7 +161,8 @@ final class CountedHolds implements OpenHolds {
 
   /** Only its track has a hold that has expired. */
   boolean isHeldBy(int holder) {
-    return holdOf(holder) != NONE || (deadlines.apply() && tracks.isUp(groups.track(group, holder)));
+    return holdOf(holder) != NONE
+        || (deadlines.apply() && tracks.isUp(groups.track(group, holder)));
   }
 
   /** Ends the holder's hold. If it returns false, the holder's track may be up. */

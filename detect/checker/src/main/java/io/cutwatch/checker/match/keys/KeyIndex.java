@@ -92,7 +92,8 @@ public final class KeyIndex {
     turns = new Turns(shard, tracking);
     counted = new CountedHolds(watch, tracking, turns);
     var parts =
-        new KeyCollector.Parts(spaces, groups, tracks, turns, counted, succession, lastMiss, newcomer);
+        new KeyCollector.Parts(
+            spaces, groups, tracks, turns, counted, succession, lastMiss, newcomer);
     collector = new KeyCollector(shard.run(), parts, negated, origin::floor);
   }
 
@@ -239,8 +240,7 @@ public final class KeyIndex {
     long group =
         groups.inUse(column.row == own.row ? ownRow : groups.findRow(column, key, NULL), column);
     return group == NULL
-        || (groups.counted(group) == NULL
-            && turns.followsOthers(group, column.isPaired()));
+        || (groups.counted(group) == NULL && turns.followsOthers(group, column.isPaired()));
   }
 
   private boolean followsAny(Column[] others, Column own, long ownRow, Key key) {

@@ -63,7 +63,8 @@ class TurnListTest {
   }
 
   private boolean endOne(long length) {
-    int[] open = IntStream.range(0, expected.size()).filter(i -> expected.get(i).end == 0).toArray();
+    int[] open =
+        IntStream.range(0, expected.size()).filter(i -> expected.get(i).end == 0).toArray();
     int chosen = random.nextInt(open.length);
     for (int later = open.length - 1; later > chosen; later--) {
       assertThat(list.toEarlierOpen()).isTrue();
