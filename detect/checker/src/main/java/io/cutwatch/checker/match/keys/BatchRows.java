@@ -56,11 +56,11 @@ final class BatchRows {
     areSure[index] = change.key().number() > 0 && rows.word(index, 0) == change.key().number();
     Column own = columns.of(change.flag());
     if (own.holdersNeeded > 0) {
-      notes.add(rows.word(index, (int) groups.group(0, own) + groups.countedAt()));
+      notes.add(rows.word(index, groups.groupAt(own) + groups.countedAt()));
     }
     long raises = change.raises() ? 1 : 0;
     for (Column column : own.row) {
-      int offset = (int) groups.group(0, column);
+      int offset = groups.groupAt(column);
       long isOwn = column == own ? 1 : 0;
       TurnList.expect(rows, index, offset, raises & isOwn, raises | isOwn, notes);
     }

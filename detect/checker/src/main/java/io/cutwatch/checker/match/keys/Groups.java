@@ -113,7 +113,11 @@ final class Groups {
   }
 
   long group(long row, Column column) {
-    return row + FIRST_GROUP + groupWords * column.place;
+    return row + groupAt(column);
+  }
+
+  int groupAt(Column column) {
+    return FIRST_GROUP + groupWords * column.place;
   }
 
   /** The column's group; or NULL if the row is, or if the flag was never raised with its key. */
@@ -192,7 +196,7 @@ final class Groups {
 
   String key(long group) {
     Column column = column(group);
-    return keyOf(group - group(0, column), column).text();
+    return keyOf(group - groupAt(column), column).text();
   }
 
   private Key keyOf(long row, Column column) {
