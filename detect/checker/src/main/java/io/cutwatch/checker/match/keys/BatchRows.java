@@ -67,6 +67,7 @@ final class BatchRows {
   }
 
   /** NULL if the key has no row. */
+  @SuppressWarnings("ReferenceEquality") // A derived change has the same time, and another key.
   long rowOf(Change change, Column column) {
     while (next < changes.length && changes[next].time() != change.time()) {
       next++;
