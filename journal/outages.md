@@ -58,6 +58,13 @@ What remains is a report that cannot be taken back. These two leave the same rec
 
 The first must be reported while it lasts, so the second is too.
 
+## No wait for a raise
+
+The half second for finding a new spool dates from before the roll call, and was most of an outage's delay. But a shipper lists its spools afresh before it answers, and every probe reads a raise's time only once its spool exists.
+So an answer 10 ms after the outage's length names every namesake that could have ended it. Among 600 workers and 5,000 partitions, one play on three cores had a p99 of 0.17 s, where earlier ones had 0.68 to 0.81.
+
+The half second stays where that argument does not hold: for a life's opening, which is timed before its spool exists; for the restart of an ended history; on a lost host; and in a run with no roll call.
+
 ## Time in which nothing lives
 
 That is measured on one clock, over the lives of the whole run. The first version measured from the latest that the start could be, while each head was judged from its own host's view of the start.

@@ -44,6 +44,6 @@ Three real nodes and the load shared eight idle cores, for one play of each row.
 
 ## What is left
 
-- Half a second of that delay is the rule of [outages](outages.md): every host must have shown that it started no namesake, and a shipper is given so long to find one.
+- Half a second of that delay was the rule of [outages](outages.md), which gave a shipper so long to find a namesake. That is [no longer waited for](outages.md#no-wait-for-a-raise).
 - A watch with a second variable, as in `wanted[$k]@$a`, built all parts at each try until [later](every-form.md). A scout still does for a new key, and each key of a worker that stays down for longer than `FOR`.
 - A match, or a vacancy that nearly is one, costs a few tries of all parts.

@@ -162,6 +162,25 @@ class OutagesTest {
   }
 
   @Test
+  void whileAllProcessesLiveARollCallJustAfterItsLengthIsEnough() {
+    restartAndStepDown();
+    long due = KILLED + 31 * SECOND;
+    run.answerRoll(due - 1);
+    run.sight(due + SECOND / 10, primary, standby, client);
+    assertThat(run.detections).isEmpty();
+
+    run.answerRoll(due + SECOND / 10);
+    assertThat(run.detections).hasSameSizeAs(CONDITIONS);
+  }
+
+  @Test
+  void aProcessThatHasEndedGetsLongerToShowARestart() {
+    run.answerRoll(KILLED + 31 * SECOND);
+    run.sight(KILLED + 30 * SECOND + SECOND / 4, primary, standby, client);
+    assertThat(run.detections).isEmpty();
+  }
+
+  @Test
   void aRestartOnAHostThatHasYetToShipAnythingEndsIt() {
     ScriptedProbe namesake = run.openLive("db-1", "fourth", KILLED + 20 * SECOND);
     lead(namesake, KILLED + 25 * SECOND);
@@ -276,12 +295,16 @@ class OutagesTest {
     return new RollCall(1, List.of(), throughMicros, named);
   }
 
-  private RunFacts.Loss stepDownBesideAnAbandonedHost(@Nullable RollCall lastAnswer) {
+  private void restartAndStepDown() {
     primary.setWall(KILLED + SECOND);
     primary.restart();
     lead(primary, KILLED + SECOND);
     primary.probe().flag("primary").set(false);
     primary.probe().keyedFlag("owns").set("7", false);
+  }
+
+  private RunFacts.Loss stepDownBesideAnAbandonedHost(@Nullable RollCall lastAnswer) {
+    restartAndStepDown();
     var abandoned = RunFacts.Loss.ofHost("host fourth was abandoned", lastAnswer);
     lose(abandoned);
     run.sight(KILLED + 40 * SECOND, primary, standby, client);

@@ -70,6 +70,10 @@ public final class Attendance {
     return true;
   }
 
+  public synchronized boolean callsTheRoll() {
+    return !roll.equals(RollCall.NEEDLESS);
+  }
+
   private boolean hasReadAllNamed() {
     if (!hasReadAllNamed && lookedVersion != run.version()) {
       lookedVersion = run.version();

@@ -28,6 +28,9 @@ final class Lives {
   /** A shipper that is at work finds a new spool well within this time. */
   private static final long DISCOVERY_MICROS = 500_000;
 
+  /** A flag is raised only once its spool exists, and a roll call lists the spools afresh. */
+  private static final long RAISE_MICROS = 10_000;
+
   /** A life, which began at this time: at an opening or a restart, or once it had inherited. */
   record Lived(Timeline process, long birth, long bornMicros, Life life) {
     static final Comparator<Lived> BY_BIRTH =
@@ -67,6 +70,7 @@ final class Lives {
 
   private long surveyedVersion = -1;
   private @Nullable Timeline leastHeard;
+  private @Nullable Timeline leastHeardEnded;
   private boolean awaitsHosts;
 
   Lives(RunIndex run) {
@@ -144,16 +148,35 @@ final class Lives {
    * clock. Any history stands in for a host that has none. Null if all hosts have shown it.
    */
   @Nullable Timeline unheardBy(long wallMicros) {
+    survey();
+    return unheard(leastHeard, wallMicros, answerNeededFor(wallMicros));
+  }
+
+  /** The same for the processes that raised a flag by then. A restart takes as long to find. */
+  @Nullable Timeline unheardRaisesBy(long wallMicros) {
+    survey();
+    boolean mayHaveRestarted =
+        leastHeardEnded != null && heardThrough(leastHeardEnded) < answerNeededFor(wallMicros);
+    return mayHaveRestarted || !run.attendance().callsTheRoll()
+        ? unheardBy(wallMicros)
+        : unheard(
+            leastHeard, wallMicros, run.clocks().latest(wallMicros, RAISE_MICROS, Distance.APART));
+  }
+
+  private void survey() {
     if (surveyedVersion != run.version()) {
       surveyedVersion = run.version();
-      leastHeard = run.hasReadEveryList() ? null : leastHeardOf(run.all());
+      List<Timeline> awaited = run.hasReadEveryList() ? List.of() : run.all();
+      leastHeard = leastHeardOf(awaited.stream());
+      leastHeardEnded = leastHeardOf(awaited.stream().filter(Timeline::hasEnded));
     }
-    return leastHeard == null ? null : unheardAmong(List.of(leastHeard), wallMicros);
   }
 
   @Nullable Timeline unheardAmong(List<Timeline> histories, long wallMicros) {
-    Timeline least = leastHeardOf(histories);
-    long needed = answerNeededFor(wallMicros);
+    return unheard(leastHeardOf(histories.stream()), wallMicros, answerNeededFor(wallMicros));
+  }
+
+  private @Nullable Timeline unheard(@Nullable Timeline least, long wallMicros, long needed) {
     if (least == null || heardThrough(least) < needed) {
       return least;
     }
@@ -223,8 +246,8 @@ final class Lives {
     return silent.isEmpty() ? "" : "the shipper of host " + Names.excerpt(silent.get(0));
   }
 
-  private static @Nullable Timeline leastHeardOf(List<Timeline> histories) {
-    return histories.stream().min(Comparator.comparingLong(Lives::heardThrough)).orElse(null);
+  private static @Nullable Timeline leastHeardOf(Stream<Timeline> histories) {
+    return histories.min(Comparator.comparingLong(Lives::heardThrough)).orElse(null);
   }
 
   /** A trace's processes appear in no order, but the trace soon ends. */

@@ -183,7 +183,7 @@ public final class Outages {
                   ? Lasted.unknown(WallGaps.ofLostLife(process))
                   : lives.areKnownOnLostHosts(process, until));
     }
-    Timeline late = unheardBy(process, until);
+    Timeline late = run.hasLostAHost() ? unheardBy(process, until) : lives.unheardRaisesBy(until);
     return late == null ? known : known.and(Lasted.awaiting(late));
   }
 
