@@ -9,7 +9,6 @@ import io.cutwatch.model.Clocks;
 import io.cutwatch.model.Clocks.Distance;
 import io.cutwatch.model.Gap;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -69,18 +68,12 @@ final class Durations {
     toNode = WallLimits.distanceToNode(parts);
     watch.shard().effort().spend(limits.findsOutages() ? (long) OUTAGE_EFFORT * parts.size() : 0);
     parts.forEach(part -> starts.put(part, startOf(part)));
-    List<Start> all = new ArrayList<>(starts.values());
     Long blind = limits.findsOutages() ? limits.origin().unknownFallsUntil() : null;
-    if (blind != null) {
-      // Beside a start, openings no longer count. But the first may be later than what was trimmed.
-      if (all.stream().allMatch(Start::opening)) {
-        Start first =
-            Collections.min(all, Comparator.comparingLong(each -> each.latest().micros()));
-        all.add(new Start(first.earliest(), first.latest(), false, null));
-      }
-      all.add(Start.at(new Reading(parts.get(0).timeline(), blind)));
-    }
-    start = new LatestStart(all, clocks);
+    start =
+        blind == null
+            ? new LatestStart(starts.values(), clocks)
+            : LatestStart.notBefore(
+                new Reading(parts.get(0).timeline(), blind), starts.values(), clocks);
   }
 
   /** A part with no head will start no sooner than its process opened. */

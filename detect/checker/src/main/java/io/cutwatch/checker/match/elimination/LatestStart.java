@@ -4,7 +4,9 @@ import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.model.Clocks;
 import io.cutwatch.model.Clocks.Distance;
 import io.cutwatch.model.Gap;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -39,6 +41,17 @@ final class LatestStart {
     starts = all.stream().filter(start -> opening || !start.opening()).toList();
     earliest = contenders(Start::earliest);
     latest = contenders(Start::latest);
+  }
+
+  /** The later of this reading and the intervals' latest start, even if that is an opening. */
+  static LatestStart notBefore(Reading least, Collection<Start> starts, Clocks clocks) {
+    List<Start> all = new ArrayList<>(starts);
+    if (starts.stream().allMatch(Start::opening)) {
+      Start first = Collections.min(starts, Comparator.comparing(Start::latest, BY_TIME));
+      all.add(new Start(first.earliest(), first.latest(), false, null));
+    }
+    all.add(Start.at(least));
+    return new LatestStart(all, clocks);
   }
 
   private List<Reading> contenders(Function<Start, Reading> bound) {
