@@ -52,6 +52,19 @@ The second watch has its own flag, but many of its matches pair a producer with 
 - **Silent chatter.** A process with no event yet has no news, so its messages leave no record. The first test services had no traffic for that reason.
 - **Yielding by an exception** was not built. Hazards keep caches, which it would leave half written.
 
+## Proofs across the lag
+
+A profile of the second watch's proofs had two wastes. The table has the CPU time and effort of such a proof, as the mean of 37, in one process with 600 others and a lag of 12 s. Each row ran once.
+
+| | ms | longest | effort |
+| --- | --- | --- | --- |
+| before | 18.8 | 37 | 666,000 |
+| the look at a process's peers begins with the one that last had news. It passed all 400 consumers before the first producer | 12.3 | 26 | 666,000 |
+| beyond 30,000 of effort, the forward side gets a sixteenth of the work, and not half | 10.4 | 23 | 481,000 |
+
+With a lag of 300 s, `cecf1d87`, which has neither, was played for ten minutes at 120,000 messages a second, on three cores that also ran builds. All 5,988 matches were found, with a p99 of 0.11 s, and 0.17 s for the second watch.
+The nodes took 0.33 to 0.38 cores until the first lagged file came, and 0.67 to 0.76 after.
+
 ## Limits
 
 - Searches can evict each other's cones, so each pause lets the next search go on for 256 longer, until the shard is idle. That ensures an end, at the price of longer turns under lasting overload.

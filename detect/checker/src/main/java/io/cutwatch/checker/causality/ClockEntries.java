@@ -27,6 +27,14 @@ public final class ClockEntries {
   private static final int TURN_EFFORT = 50;
   private static final int ROW_EFFORT = 6;
   private static final int HEARERS_AT_ONCE = 128;
+
+  /**
+   * Beyond this effort both sides have all the processes that they will get, so meeting half way
+   * gains nothing. The cone, which later searches can borrow, then does most of the work.
+   */
+  private static final int SHORT_SEARCH = 30_000;
+
+  private static final int LONG_SEARCH_PARTS = 16;
   private static final long MAX_SPAN = 1L << 40;
 
   private final RunIndex run;
@@ -176,11 +184,12 @@ public final class ClockEntries {
   }
 
   private boolean expandIfCheaper(Cone past, long time) {
-    if (forwardEffort > backwardEffort || !hearers.moveTo(unexpanded.topTimeline(), time, point)) {
+    long share = Math.min(backwardEffort, SHORT_SEARCH + backwardEffort / LONG_SEARCH_PARTS);
+    if (forwardEffort > share || !hearers.moveTo(unexpanded.topTimeline(), time, point)) {
       return false;
     }
     // A late message is read long after those sent with it, so no row can be left out.
-    if (forwardEffort + TURN_EFFORT + ROW_EFFORT * hearers.rowsLeft() > 2 * backwardEffort) {
+    if (forwardEffort + TURN_EFFORT + ROW_EFFORT * hearers.rowsLeft() > 2 * share) {
       return false;
     }
     unexpanded.removeTop();

@@ -29,6 +29,9 @@ public abstract sealed class IndexedRecords extends RecordState permits Timeline
 
   private long openedWall = NO_WALL;
 
+  /** The peer that {@link #heardNothingBeyond} looks at first. Any thread may set it. */
+  private int lastNewsBringer;
+
   IndexedRecords(RunIndex run, long history, int number) {
     super(run.tables().indexed, number);
     flags = run.tables().flags[number];
@@ -128,10 +131,13 @@ public abstract sealed class IndexedRecords extends RecordState permits Timeline
     // The peers' times leave out what was read before a snapshot was loaded. An encoder may be
     // raising them, which can only turn a yes into a no.
     boolean whole = summaries.hasWholeVector();
-    for (int i = 0; i < declared.peerCount(); i++) {
+    int count = declared.peerCount();
+    for (int left = count, i = lastNewsBringer; left > 0; left--, i++) {
+      i = i < count ? i : 0;
       long peer = peerWord(i);
       if (known[PackedPoint.timeline(peer)]
           < (whole ? Math.min(time, PackedPoint.time(peer)) : time)) {
+        lastNewsBringer = i;
         return false;
       }
     }
