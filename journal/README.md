@@ -57,6 +57,7 @@ snapshots and the transfer of a snapshot. The last column names any later decisi
 | | [shared-holds](shared-holds.md) | locks with many readers, and semaphores | |
 | | [keeping-up](keeping-up.md), [cost-of-a-proof](cost-of-a-proof.md) | wide watches that do not hold, and the clocks of many detections | |
 | | [shards](shards.md) | shards on threads, which read one index | |
+| | [leaps](leaps.md) | the parts of a wide watch leave their intervals unread | |
 | | [wide-cuts](wide-cuts.md) | one sweep for all the clocks of a wide cut | |
 | | [checker-cost](checker-cost.md) | wide watches, keys and pauses | its index, by [windows](windows.md); its second checker, by [node-loop](node-loop.md); its checkpoints, by [resuming](resuming.md) |
 | | [resuming](resuming.md) | bases are durable, and snapshots are a cache | |

@@ -37,7 +37,7 @@ Each row above is mended by one of these alone, so the table also gives each cha
 ## Deaths and restarts
 
 These were the next worst, once the shape with restarts was added. Under `AT MOST`, each was proposed for every key, and a holder with any later restart was no use as a witness, even in a backlog.
-With 600 processes and five restarts a second, `committed[$t]@$a AND AT MOST 1 prepared[$t]@*` is given up within 3 s of the run, and the same count of copies under `FOR` within 1 s. **That is not mended.**
+With 600 processes and five restarts a second, `committed[$t]@$a AND AT MOST 1 prepared[$t]@*` is given up within 3 s of the run, and the same count of copies under `FOR` within 1 s. That was [mended later](#restarts-again).
 
 - A death proposes only the keys that it had raised.
 - The same for a restart took those two to 119 and 224 a change, but **missed a match**, and was taken out. The argument was that a flag which stays down across a restart matches nothing new, or is still pending.
@@ -45,6 +45,33 @@ With 600 processes and five restarts a second, `committed[$t]@$a AND AT MOST 1 p
   Only the restart's own proposal made up for that. One scenario of `NameOutagesTest` showed it, in 2% of the orders in which its history can arrive, and that is now a test of its own.
 - A holder is a witness until its restart has been taken, which is then a newcomer of its own.
 - At a run's end, all workers exit with their keys, and each key needed a sweep of about 15 ms. A sleeper is now refuted once a named process's flag has ended too soon for it.
+
+## Restarts again
+
+The flaw above was the real one. A sweep that goes on in a later turn now goes back to any split that the index has taken since it began. Without that line, the same scenario of `NameOutagesTest` fails again.
+
+The argument had two more holes, so these still propose every key:
+
+- Under `WITHIN`, `WHILE ALIVE` or `since`, time spent dead can rule the old interval out. The restart then really makes a new match, for a key that its process never had. `PartitionsTest` fails if that is ignored.
+- A watch that has passed over an undecidable match has closed its instance.
+
+Counted effort for each change, among 600 processes:
+
+| form | no restarts | five a second: before | after |
+| --- | --- | --- | --- |
+| `wanted[$k]@$a AND AT MOST 1 owns[$k]@*` | 44 | 187 | 44 |
+| the same under `FOR 3s` | 222 | given up | 224 |
+| `committed[$t]@$a AND AT MOST 1 prepared[$t]@*` | 119 | given up | 119 |
+
+## Three more of the known issues
+
+| what | cause and cure | effort for each change: before; after |
+| --- | --- | --- |
+| `ALL NOT` with a second key variable, or with parts, among 600 | `Owners` refused these from caution. It need refuse only where the same flag is negated with two keys | given up; 155 |
+| `AT LEAST` behind a backlog, with a match that waits, among 3, 60 and 600 | Each rise asked every process whether it could bring an earlier match. It now asks the key's rivals first | 100, 349, 2,715; 180 for all |
+| a full pool of 200 permits, where a process often has two | Not changed. From a server, a change costs 58. Passed on by third processes it counts 1,700, against 87 for `HOLDS`, but takes only 7 to 11 µs against 5. The second permit is not in the watch's intervals, so the manual states the cost | |
+
+Pages of 20 s cost no other count more than 2.4 times what pages of 20 ms do, but for `ALL waiting[$k]`, at four times.
 
 ## Noes that can be done without
 
@@ -88,7 +115,7 @@ No load was played for ten minutes, nor with a lag of minutes.
 ## What is left
 
 - A newcomer that has not heard of the barrier of a negated count looks at every process. Across a lag of 0.5 s, a change costs about 17,000.
-- A restart still proposes every key of a count with `NOT` or `AT MOST`. A holder that has a namesake is no witness.
+- A new process still proposes every key of a count with `NOT` or `AT MOST`. A holder that has a namesake is no witness.
 - A proof across a lag scans all that both regions received since the last such proof. Stopping its forward side once the cone had borrowed a scan took the longest from 2.0 to 1.7 million of effort, with the same CPU time, and was dropped.
 - A deadlock's waiter asks about each holder of its row of which it has not heard, and among more processes news takes longer.
 

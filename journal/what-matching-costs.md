@@ -89,6 +89,9 @@ Repairing that takes a path through dozens of links. In 26M messages, 90 such re
 If one process grants all holds, each start follows just the ends that this process had heard of by its grant. Those sets are nested, so taking the end that it heard last never harms another start, in whatever order they come.
 Each free end remembers when that was. The 90 became 17, and the dearest 1.8M units. The guess from the most prompt chain still goes first: without it, permits that each have a go-between of their own cost ten times as much.
 
+The guess is now left out where a key's last two holds came from one process, and go-betweens are the rule. In the fleet that took the covers from 961 samples to 730, in one replay each.
+A sweep's own cover now waits until searches have spent a quarter of a turn in vain, since it reads the first intervals from the store: 795 samples to 197.
+
 ## What lost
 
 The first three ran side by side over the first 45% of two recordings. Figures are samples for each 100 of the encoder's, which evens out the machine's noise. Patches apply to `79ba99d7`.

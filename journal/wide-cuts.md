@@ -46,11 +46,27 @@ A later run of the sweep with 40 matches, at a load average of 75 to 135, had a 
 On a quiet machine of 8 cores the same benchmark had medians of 68, 71 and 71 ms, and none above 83. The first match took 258 to 299 ms. With 600,000 messages among the starts, the first took
 468 and 563 ms, and later ones 219 to 350.
 
+## In batches of single words
+
+In the fleet, a sixth of the matches have 30 to 46 processes. Their clocks took 10 ms each, and five to twelve turns. Counting showed no long tail to cut off: a sweep takes 70,000 to 240,000 steps,
+reaches all 2,000 processes, and has half its entries after a third of them. So a step had to cost less than its 130 ns.
+
+- A message carries one word of bits, and lies in the queue itself. A cut of over 64 sends several. That removed the table of messages, and its copies.
+- The queue gives out 32 items of one time and kind at once. A loop with no branch picks those that bring new bits, and the rows of 32 processes are loaded together.
+- Only a message that lagged is looked up among those already sent. Each arrival used to clear eight words for that.
+
+| one replay of 88M messages for each build, on three busy cores | before | after |
+| --- | --- | --- |
+| samples of 1 ms in the sweep | 2,506 | 1,123 |
+| in the encoder, which did not change | 6,187 | 6,005 |
+
+Most such proofs now fit in one turn. The three steps were not timed apart. Two thirds of the rest is reading the rows.
+Meeting half way, from each member's events forwards, was not built: the backward half alone touches nine in ten processes, so it would read as many rows, and then as many of hearers.
+
 ## What is left
 
 - **A node's first wide match misses 100 ms**, and for most users it is the only one. About 100 ms of it is the checker, whose code is not compiled yet. The rest is the ledger and the client, which are as cold.
-- The sweep reads every receive among starts that are close enough to overlap, at 200 to 350 ns each. Starts that are spread over a second at full load gain less than half.
-- No line stands out in the profile. The time goes to the table of entries, the look-up of positions and the bits.
+- The sweep reads every receive among starts that are close enough to overlap. Starts that are spread over a second at full load gain less than half.
 - Tried and dropped: numbering the bits by time, so that only the words of the starts under way are touched, with each member's last position remembered. With 600,000 messages, warm sweeps took
   96 to 134 ms against 118 to 156. With 30,000 they gained nothing, and the first took 100 and 110 ms against 81 and 71.
 - Not tried: decoding a slice of time for all processes and sorting it. That would overlap more cache misses, but read processes that no bit has reached.

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongFunction;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -46,10 +47,14 @@ class CrossingsTest {
 
   @Test
   void keysThatPassFromWorkerToWorkerAnswerTheSameOrNameAGap() {
+    checkSeeds(200, Workers::handingOver);
+  }
+
+  void checkSeeds(int count, LongFunction<Scenario> generator) {
     Seeds.check(
-        200,
-        Workers::handingOver,
-        (scenario, seed) -> new Scene(scenario, Workers.handingOver(seed), seed).check());
+        count,
+        generator,
+        (scenario, seed) -> new Scene(scenario, generator.apply(seed), seed).check());
 
     assertThat(agreedMatches.sum()).isPositive();
   }

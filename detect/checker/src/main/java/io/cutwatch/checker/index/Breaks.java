@@ -233,6 +233,11 @@ public final class Breaks {
     return lastSplitIs(RESUME_IN_PART, time);
   }
 
+  /** Whether every flag and key is as it seems, just after this time. */
+  public boolean knowsAllFlags(long time) {
+    return !isInGap(time) && !isUnborn(time) && !lacksKeys(time);
+  }
+
   public boolean isRestart(long time) {
     return lastSplit(time) == time
         && (lastSplitIs(HistoryFormat.RESTART, time) || lastSplitIs(UNBORN_RESTART, time));

@@ -54,6 +54,7 @@ final class Forms {
               s -> Permits.poolForEachKey(s, 3)),
           new Form("pool", "AT LEAST 41 permit[$k]@*", s -> Permits.pool(s, 40, false)),
           new Form("pool-holds", "AT LEAST 41 HOLDS permit[$k]@*", s -> Permits.pool(s, 40, false)),
+          new Form("passed-on", "AT LEAST 21 permit[$k]@*", s -> Permits.passedOn(s, 20)),
           new Form("admitted", "AT LEAST 6 HOLDS permit[*]@app-*", s -> Permits.admissions(s, 5)),
           new Form(
               "three-down",
@@ -81,6 +82,14 @@ final class Forms {
               "unowned-anywhere",
               "wanted[$k]@$a AND ALL NOT owns[$k]@app-* FOR 3s",
               s -> Placements.partitions(s, false)),
+          new Form(
+              "unowned-parts",
+              "wanted[$t,$n]@driver AND ALL NOT owns[$t,$n]@app-* FOR 3s",
+              Placements::topics),
+          new Form(
+              "unowned-in-phase",
+              "phase[$p]@driver AND wanted[$k]@driver AND ALL NOT owns[$k]@app-* FOR 3s",
+              Placements::topics),
           new Form(
               "no-copy",
               "wanted[$k]@driver AND ALL NOT owns[$k]@app-*",

@@ -45,6 +45,22 @@ final class Permits {
         (client, millis, release) -> client.hold("permit", "db", millis, release));
   }
 
+  /** Permits with no server: each goes to its next holder by way of any third process. */
+  static void passedOn(Service service, int permits) {
+    IntStream.range(0, permits)
+        .forEach(permit -> passOn(service, service.anyOf(service.apps), permits));
+  }
+
+  private static void passOn(Service service, Node holder, int permits) {
+    Node relay = service.anyOf(service.apps);
+    Node next = service.anyOf(service.apps);
+    holder.hold(
+        "permit",
+        "db",
+        service.random.nextExponential() * 1e3 * permits / service.size.rate(),
+        () -> holder.send(relay, () -> relay.send(next, () -> passOn(service, next, permits))));
+  }
+
   static void poolForEachKey(Service service, int permits) {
     int keys = service.size.keys();
     for (int key : IntStream.range(0, keys).toArray()) {

@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.function.IntConsumer;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /** Programs in which something must always be somewhere. */
@@ -16,6 +17,16 @@ final class Placements {
 
   /** Partitions pass from worker to worker by way of a driver, and have no owner for a moment. */
   static void partitions(Service service, boolean hasStandby) {
+    partitions(service, hasStandby, Integer::toString);
+  }
+
+  /** The same, where a key has a topic and a number, and the driver is in a phase. */
+  static void topics(Service service) {
+    partitions(service, false, key -> "topic-" + key % 10 + "," + key / 10);
+    service.nodes.get(service.nodes.size() - 1).set("phase", "steady", true);
+  }
+
+  private static void partitions(Service service, boolean hasStandby, IntFunction<String> name) {
     Node driver = service.start("driver");
     Node[] owners = new Node[service.size.keys()];
     Node[] standbys = new Node[owners.length];
@@ -23,15 +34,16 @@ final class Placements {
         key -> {
           Node next = service.anyBut(Arrays.asList(standbys[key]), service.apps);
           driver.send(
-              next, () -> both(() -> next.set("owns", key, true), () -> owners[key] = next));
+              next,
+              () -> both(() -> next.set("owns", name.apply(key), true), () -> owners[key] = next));
         };
     forEachKey(
         service,
         key -> {
-          driver.set("wanted", key, true);
+          driver.set("wanted", name.apply(key), true);
           if (hasStandby) {
             standbys[key] = service.anyOf(service.apps);
-            standbys[key].set("owns", key, true);
+            standbys[key].set("owns", name.apply(key), true);
           }
           assign.accept(key);
         });
@@ -44,7 +56,7 @@ final class Placements {
               owners[key] = null;
               worker.send(driver, () -> assign.accept(key));
             } else if (standbys[key] == worker) {
-              service.after(100, () -> worker.set("owns", key, true));
+              service.after(100, () -> worker.set("owns", name.apply(key), true));
             }
           }
         };
@@ -54,7 +66,7 @@ final class Placements {
           Node last = owners[key];
           if (last != null) {
             owners[key] = null;
-            last.set("owns", key, false);
+            last.set("owns", name.apply(key), false);
             last.send(driver, () -> assign.accept(key));
           }
         });

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Map;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -38,11 +39,27 @@ class EveryFormEffortTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"three-down", "some-backed-up"})
+  @ValueSource(strings = {"three-down", "some-backed-up", "one-copy", "one-copy-for", "quorum"})
   void restartsCostACountLittle(String name) {
     Form form = Form.named(name);
 
     assertThat(effort(form, Shape.RESTARTS)).isLessThan(1.5 * effort(form, Shape.PROCESSES));
+  }
+
+  /** The last process hears nothing, so each turn of the others overlaps the one that it takes. */
+  @Test
+  void aBacklogBehindAWaitingMatchCostsNoMoreAmongTenTimesTheProcesses() {
+    assertThat(effortBehindAMatch(300)).isLessThan(1.2 * effortBehindAMatch(30));
+  }
+
+  private static double effortBehindAMatch(int processes) {
+    var service = new Service(SMALL.withProcesses(processes).withChatter(0));
+    Locks.leaders(service, 2);
+    service.after(3_000, () -> service.apps.get(processes - 1).set("leader", true));
+    var play = new Play(service, "AT LEAST 2 leader@*");
+    double effort = play.next(3_200, 3_200).effort();
+    assertThat(play.detections).hasSize(1);
+    return effort;
   }
 
   private static double effort(Form form, Shape shape) {

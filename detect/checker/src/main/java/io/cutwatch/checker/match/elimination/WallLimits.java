@@ -96,6 +96,11 @@ public final class WallLimits {
     return findsOutages;
   }
 
+  /** Whether a part of NOT terms can fail for the time that its process was down. */
+  public boolean rulesOutTheDead() {
+    return sinceMicros != null || (setDeadlines() && !findsOutages);
+  }
+
   /** See {@link Condition#seesGaugesDie}. */
   public boolean seesGaugesDie() {
     return seesGaugesDie;

@@ -277,6 +277,11 @@ public final class WatchContext {
     return skipped;
   }
 
+  /** Whether it has ever passed over what might have been a match. */
+  public boolean hasLeftAnyUndecided() {
+    return skipped || !doubtGaps.isEmpty() || !gaps().isEmpty() || !origin().gaps().isEmpty();
+  }
+
   /** In a finished run nobody is in a hurry, and a head should be shown with its real end. */
   public boolean shouldAwaitEnds(List<? extends Intervals> heads) {
     return run.facts().finished() && heads.stream().anyMatch(WatchContext::mayHaveUnseenEnd);

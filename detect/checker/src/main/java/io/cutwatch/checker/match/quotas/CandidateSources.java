@@ -297,6 +297,18 @@ public final class CandidateSources {
     return mayGoBack ? NO_WALL : moment.wall();
   }
 
+  /** Of the splits that the index has taken since these were made, the first; or null. */
+  @Nullable SweepPosition firstSplitSince() {
+    SweepPosition first = null;
+    for (Party party : parties) {
+      long split = party.process.breaks().nextSplit(party.through);
+      if (split <= indexedThrough.applyAsLong(party.process)) {
+        first = SweepPosition.earlier(first, SweepPosition.of(party.process, split));
+      }
+    }
+    return first;
+  }
+
   /** A process that may yet show such a start, or null. */
   @Nullable Timeline laggard(long wall) {
     return parties.stream()

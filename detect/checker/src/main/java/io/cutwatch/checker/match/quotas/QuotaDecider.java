@@ -64,6 +64,12 @@ public final class QuotaDecider extends SweepDecider {
   }
 
   @Override
+  boolean mayMatchBefore(Instance instance, SweepPosition moment) {
+    return !suppliers.areTooFewBefore(demands.of(instance), moment)
+        && super.mayMatchBefore(instance, moment);
+  }
+
+  @Override
   boolean refutes(Instance instance, Binding binding, long leastWall, boolean butTheNewcomer) {
     return (leastWall != NO_WALL && suppliers.endedTooSoon(demands.of(instance), leastWall))
         || refutations.stream().anyMatch(each -> each.refutes(binding, leastWall, butTheNewcomer));

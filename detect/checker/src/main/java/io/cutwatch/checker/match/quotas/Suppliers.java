@@ -4,6 +4,7 @@ import io.cutwatch.checker.index.Effort;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.match.changes.Change;
+import io.cutwatch.checker.match.elimination.SweepPosition;
 import io.cutwatch.checker.match.keys.KeyIndex;
 import io.cutwatch.checker.match.keys.Newcomer;
 import io.cutwatch.checker.match.keys.SeekableIntervals;
@@ -16,6 +17,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * Shows that some demand has too few intervals that may overlap the index's newcomer. It looks only
@@ -95,6 +97,33 @@ public final class Suppliers {
     return index.countRivals(
             value.flag(), value.key(), holder -> among.matches(holder.process()), demand.count())
         < demand.count();
+  }
+
+  /**
+   * The same for the intervals that start before this moment. It looks only at raised flags of many
+   * processes.
+   */
+  boolean areTooFewBefore(List<Demand> demands, SweepPosition moment) {
+    for (Demand demand : demands) {
+      Glob among = demand.among();
+      FlagValue value = demand.values().get(0);
+      if (among != null && demand.holds() == null && !value.negated()) {
+        Predicate<Timeline> wanted =
+            holder ->
+                among.matches(holder.process()) && startsBefore(demand.partOn(holder), moment);
+        if (index.countRivals(value.flag(), value.key(), wanted, demand.count()) < demand.count()) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private boolean startsBefore(List<Literal> literals, SweepPosition moment) {
+    SeekableIntervals part = NonHolders.besideNewcomer(context, literals);
+    return part.findHead()
+        ? SweepPosition.inCount(part).isBefore(moment)
+        : NonHolders.isUnknown(part);
   }
 
   /**

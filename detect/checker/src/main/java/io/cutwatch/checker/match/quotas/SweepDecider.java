@@ -173,7 +173,12 @@ public abstract class SweepDecider extends QueuedDecisions {
       return true;
     }
     tools.member.arrive(starter, start.time());
-    return sourcesOf(instance).mayMatchBefore(place, tools.member);
+    return mayMatchBefore(instance, place);
+  }
+
+  /** Whether the index's newcomer may be in a match whose starts all come before this moment. */
+  boolean mayMatchBefore(Instance instance, SweepPosition moment) {
+    return sourcesOf(instance).mayMatchBefore(moment, tools.member);
   }
 
   private SweepPosition firstSinceOutset(Instance instance, SweepPosition start) {
@@ -201,18 +206,20 @@ public abstract class SweepDecider extends QueuedDecisions {
       pendingInstances.close(pendingInstance);
       return;
     }
-    Sweep own =
-        pendingInstance == unfinished ? sweep : begin(pendingInstance, instance, binding, resumed);
+    boolean goesOn = pendingInstance == unfinished;
+    Sweep own = goesOn ? sweep : begin(pendingInstance, instance, binding, resumed);
     unfinished = NULL;
     if (own == null) {
       return;
     }
     boolean done = own.advance();
-    SweepPosition rest = own.rest();
+    // It may have seen a restart end one interval, and lacked the next: see Restarts.
+    SweepPosition missed = goesOn ? own.sources.firstSplitSince() : null;
+    SweepPosition rest = SweepPosition.earlier(own.rest(), missed);
     if (outset.isOfAScout() && !done) {
       interrupted.add(pendingInstance);
     }
-    if (!done) {
+    if (!done || missed != null) {
       suspend(
           pendingInstance,
           Objects.requireNonNullElse(rest, placeOf(pendingInstance)),
@@ -220,7 +227,7 @@ public abstract class SweepDecider extends QueuedDecisions {
           NO_WALL,
           0);
       retries.makeReady(pendingInstance);
-      unfinished = pendingInstance;
+      unfinished = done ? NULL : pendingInstance;
     } else if (rest == null || watch.isDetected(instance)) {
       pendingInstances.close(pendingInstance);
     } else if (outset.leavesToWatch(own.awaited())) {

@@ -67,9 +67,7 @@ final class Owners {
   private final Occupants occupants;
   private final Newcomer pivot;
 
-  /**
-   * Null unless the pattern has such a term, of many processes, and no other variable for a key.
-   */
+  /** Null unless the pattern has such a term, of many processes. */
   static @Nullable Owners of(
       WatchContext watch,
       Pattern pattern,
@@ -77,23 +75,24 @@ final class Owners {
       PendingInstances pending,
       RetryQueues retries) {
     int crowd = Math.max(2, watch.run().thresholds().cap(LEAST_PROCESSES));
-    List<Integer> keys =
-        pattern
-            .allAtoms()
-            .map(Atom::keyVariable)
-            .filter(key -> key != NO_VARIABLE)
-            .distinct()
-            .toList();
     return pattern.atoms().stream()
-        .filter(atom -> atom.negated() && atom.keyVariable() > NO_VARIABLE)
-        .filter(atom -> keys.equals(List.of(atom.keyVariable())))
+        .filter(atom -> atom.negated() && atom.keyVariable() != NO_VARIABLE)
         .collect(Collectors.groupingBy(Atom::term))
         .values()
         .stream()
-        .filter(atoms -> atoms.size() >= crowd)
+        .filter(atoms -> atoms.size() >= crowd && hasOneKey(pattern, atoms.get(0)))
         .findFirst()
         .map(atoms -> new Owners(watch, pattern, atoms, index, pending, retries))
         .orElse(null);
+  }
+
+  /** Otherwise two bindings with different keys for the term could give the same instance. */
+  private static boolean hasOneKey(Pattern pattern, Atom term) {
+    return pattern
+        .allAtoms()
+        .filter(atom -> atom.negated() && atom.flag() == term.flag())
+        .allMatch(
+            atom -> atom.keyVariable() == NO_VARIABLE || atom.keyVariable() == term.keyVariable());
   }
 
   private Owners(

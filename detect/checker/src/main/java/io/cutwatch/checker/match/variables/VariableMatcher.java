@@ -33,6 +33,7 @@ import io.cutwatch.checker.match.pattern.LeastBinding;
 import io.cutwatch.checker.match.pattern.Pattern;
 import io.cutwatch.checker.match.pattern.Site;
 import io.cutwatch.checker.match.quotas.QuotaDecider;
+import io.cutwatch.checker.match.quotas.Restarts;
 import io.cutwatch.checker.match.retention.CommonPast;
 import io.cutwatch.checker.match.retention.DormantMatcher;
 import io.cutwatch.checker.match.retention.TrimBounds;
@@ -85,6 +86,7 @@ public final class VariableMatcher implements Matcher {
   private final @Nullable HoldProposer holds;
   private final List<Quorums> quorums;
   private final Outset outset;
+  private final Restarts restarts;
   private final boolean needsRoster;
   private int processesSeen;
   private long changesAtCollection;
@@ -153,6 +155,7 @@ public final class VariableMatcher implements Matcher {
     var context =
         new Join.Context(watch, pattern, index, families, changes::through, this::isKnown);
     outset = new Outset(watch);
+    restarts = new Restarts(watch, pattern);
     pooled = members == null ? null : new PooledDecisions(context, members, outset);
     gauges = pattern.hasGauges() ? new Gauges(context, new DerivedChanges()) : null;
     quorums = Quorums.of(context);
@@ -314,7 +317,9 @@ public final class VariableMatcher implements Matcher {
     for (Timeline process : proposer.wantsSplits() ? run.opened() : List.<Timeline>of()) {
       for (long time = nextSplit(process); time > 0; time = nextSplit(process)) {
         splitsSeen[process.number()] = time;
-
+        if (restarts.needsNoMore(process, time)) {
+          continue;
+        }
         boolean fromDeath = watch.limits().seesDeathBefore(process, time);
         index.newcomer().arrive(process, fromDeath ? time - 1 : time);
         proposer.begin(Proposer.Kind.SPLIT, Atom.EXISTS, "", NULL);
@@ -332,7 +337,8 @@ public final class VariableMatcher implements Matcher {
       deathsSeen.put(process, process.known());
       negated.stream().forEach(flag -> wakeWaiters(process, flag));
       if (proposer.wantsSplits()) {
-        proposeDeath(process);
+        long last = process.known();
+        proposeEndOfLife(process, last, last, negatedUpOn(process, last));
         if (!proposer.advance()) {
           return false;
         }
@@ -342,12 +348,10 @@ public final class VariableMatcher implements Matcher {
   }
 
   /** The tracks of negated flags that a life has raised at its end; null if many or not known. */
-  private @Nullable LongArrayList negatedUpOn(Timeline process) {
+  private @Nullable LongArrayList negatedUpOn(Timeline process, long last) {
     Tracks tracks = index.tracks();
     var raised = new LongArrayList();
-    Breaks breaks = process.breaks();
-    long last = process.known();
-    boolean known = !breaks.isInGap(last) && !breaks.isUnborn(last) && !breaks.lacksKeys(last);
+    boolean known = process.breaks().knowsAllFlags(last);
     for (int flag : negated.stream().toArray()) {
       known &= !index.comparesHoldersOf(flag);
       for (long up = tracks.firstUp(process, flag); known && up != NULL; up = tracks.next(up)) {
@@ -358,9 +362,8 @@ public final class VariableMatcher implements Matcher {
   }
 
   /** It starts an interval only for the keys that its process had raised. */
-  private void proposeDeath(Timeline process) {
-    LongArrayList raised = negatedUpOn(process);
-    long time = process.known();
+  private void proposeEndOfLife(
+      Timeline process, long last, long time, @Nullable LongArrayList raised) {
     // The outage of a flag that was not raised goes further back.
     boolean isDated = raised != null && watch.limits().findsOutages();
     index
@@ -368,7 +371,7 @@ public final class VariableMatcher implements Matcher {
         .arrive(
             process,
             time,
-            isDated ? process.lifeAfter(time).aliveMicros() : watch.limits().wallAt(process, time));
+            isDated ? process.lifeAfter(last).aliveMicros() : watch.limits().wallAt(process, time));
     if (raised == null) {
       proposer.begin(Proposer.Kind.SPLIT, Atom.EXISTS, "", NULL);
       return;
@@ -435,12 +438,22 @@ public final class VariableMatcher implements Matcher {
       return;
     }
     if (change.clearsFlags()) {
-      flags.stream().forEach(cleared -> index.lowerAll(change, cleared, fell));
-      decider.took(change);
+      clear(change);
     } else if (change.raises()) {
       raise(change);
     } else {
       lower(change);
+    }
+  }
+
+  private void clear(Change split) {
+    Timeline process = split.process();
+    boolean proposes = proposer.wantsSplits() && restarts.proposesFalls(process, split.time());
+    LongArrayList raised = proposes ? negatedUpOn(process, split.time() - 1) : null;
+    flags.stream().forEach(cleared -> index.lowerAll(split, cleared, fell));
+    decider.took(split);
+    if (proposes) {
+      proposeEndOfLife(process, split.time() - 1, split.time(), raised);
     }
   }
 
