@@ -106,7 +106,7 @@ final class TurnList {
   /** False if the group has no turn. The methods without a group are about this one. */
   boolean toLatest(long newGroup) {
     openLeft = UNREAD;
-    return group == newGroup && passed == 0 ? count() > 0 : load(newGroup);
+    return (group == newGroup && passed == 0) ? count() > 0 : load(newGroup);
   }
 
   private boolean load(long newGroup) {
