@@ -28,7 +28,9 @@ import io.cutwatch.verify.Verifier;
 import io.cutwatch.watch.Rings;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -83,8 +85,20 @@ class CyclesTest {
   }
 
   @Test
+  void aProcessIsForgottenOnlyOnceItsArcsCanBeInNoRing() {
+    var forgotten = new LongAdder();
+    check(200, trial -> forgotten.add(trial.withProcessesThatEnd()));
+    assertThat(forgotten.sum()).isPositive();
+  }
+
+  @Test
   void doubtsAndLostHistoryMakeNoFalseRingAndHideNoneWithoutAGap() {
     check(400, Trial::withFaults);
+  }
+
+  @Test
+  void arcsThatStartAtOneTimeGiveEveryCheckerTheSameRings() {
+    check(200, Trial::withEqualTimes);
   }
 
   @Test
@@ -92,8 +106,13 @@ class CyclesTest {
     check(400, Trial::withDifferingClocks);
   }
 
+  private static String ringOf(Detection found) {
+    return found.instance()
+        + Rings.arcsOf(found).stream().map(arc -> arc.history() + ":" + arc.from()).toList();
+  }
+
   private final class Trial {
-    private final Scenario truth;
+    private Scenario truth;
     private final long seed;
     private final Random random;
     private final List<RingWatch> watches;
@@ -234,6 +253,48 @@ class CyclesTest {
       }
     }
 
+    /** Returns how many were forgotten. One process's history comes only at the end. */
+    long withProcessesThatEnd() {
+      List<Step> steps = new ArrayList<>();
+      truth
+          .roster()
+          .forEach(
+              process -> steps.add(new Step(process, new Step.Send("opens " + process), 999_990L)));
+      int opened = steps.size();
+      List<Step> own =
+          truth.steps().stream().filter(step -> !(step.op() instanceof Step.Receive)).toList();
+      Map<String, Long> ends = new HashMap<>();
+      truth
+          .roster()
+          .forEach(
+              process -> ends.put(process, 1_000_000L + 10L * random.nextInt(2 * own.size() + 1)));
+      for (Step step : own) {
+        if (ends.containsKey(step.process())) {
+          boolean isLast =
+              step.op() instanceof Step.End || step.wallMicros() >= ends.get(step.process());
+          steps.add(isLast ? new Step(step.process(), new Step.End(), step.wallMicros()) : step);
+          ends.keySet().removeIf(process -> isLast && process.equals(step.process()));
+        }
+      }
+      truth = new Scenario(steps, truth.watches());
+      seen = truth;
+      faults = Faults.NONE.inALiveRun();
+      recording = new Recording(truth, StampKind.DIRECT, faults);
+      var host = new TrimmingHost(random, truth, recording, any -> {});
+      host.expectNobodyBack();
+      List<RingWatch> lasting = watches.stream().filter(watch -> !watch.isOnce()).toList();
+      lasting.forEach(watch -> host.addWatch(watch.spec()));
+      host.play(0, opened, 1);
+      Map<Long, Long> prompt =
+          recording.histories().stream()
+              .skip(random.nextInt(2))
+              .collect(Collectors.toMap(Recording.History::id, each -> (long) each.bytes().length));
+      host.playRounds(Collections.nCopies(5, prompt));
+      host.finish(Runs.facts(recording).get(2));
+      lasting.forEach(watch -> judgeTrimmed(host, watch.name(), watch, true, Long.MAX_VALUE, true));
+      return host.forgotten();
+    }
+
     private void upset(TrimmingHost host, Staging staging, boolean isForeseen) {
       host.trim(random.nextInt(3) > 0 ? Trimming.AT_ONCE : Trimming.SOME_BASES_LATER);
       if (staging.killed()) {
@@ -281,7 +342,14 @@ class CyclesTest {
       var host = new Host(random, recording, new Host.Share(0, 1), found::add);
       host.tellStoredLengths();
       host.play(specs(), facts);
+      var trimming = new TrimmingHost(random, truth, recording, any -> {});
+      trimming.expectUnforeseenArcs();
+      trimming.tell(facts.get(0));
+      specs().forEach(trimming::addWatch);
+      trimming.play(0, truth.steps().size(), 6);
+      trimming.finish(facts.get(3));
       for (RingWatch watch : watches) {
+        judgeTrimmed(trimming, watch.name(), watch, false, Long.MAX_VALUE, true);
         verify(watch, own(watch));
         judge(
             watch,
@@ -290,6 +358,52 @@ class CyclesTest {
             false,
             Long.MAX_VALUE);
       }
+    }
+
+    void withEqualTimes() {
+      long tick = 10L << random.nextInt(1, 6);
+      seen =
+          new Scenario(
+              truth.steps().stream()
+                  .map(step -> new Step(step.process(), step.op(), step.wallMicros() / tick * tick))
+                  .toList(),
+              truth.watches());
+      record(random.nextBoolean() ? Faults.NONE : Faults.NONE.inALiveRun());
+      List<RunFacts> facts = Runs.facts(recording);
+      var host = new Host(random, recording, new Host.Share(0, 1), found::add);
+      host.tell(facts.get(0));
+      host.answerNoRollCall();
+      host.play(specs(), facts.subList(1, facts.size()));
+      TrimmingHost racer = race(facts);
+      for (RingWatch watch : watches) {
+        List<Gap> gaps = gapsOf(List.of(host.conclusion(watch.name())));
+        verify(watch, own(watch));
+        assertSameRings(watch, racer);
+        assertThat(own(watch).isEmpty())
+            .as("%s finds no ring", watch)
+            .isEqualTo(watch.oracle(seen, faults).reports().isEmpty());
+        assertThat(gaps).as("gaps of %s", watch).allMatch(this::isOfTheRun);
+        rings.add(own(watch).size());
+        neverHeld.add(own(watch).isEmpty() ? 1 : 0);
+      }
+    }
+
+    /** Checks the run again, under a retention. */
+    private TrimmingHost race(List<RunFacts> facts) {
+      var racer = new TrimmingHost(random, seen, recording, any -> {});
+      racer.answerNoRollCall();
+      racer.tell(facts.get(0));
+      specs().forEach(racer::addWatch);
+      racer.play(0, seen.steps().size(), 6);
+      racer.finish(facts.get(2));
+      return racer;
+    }
+
+    private void assertSameRings(RingWatch watch, TrimmingHost racer) {
+      assertThat(racer.detections(watch.name()).values().stream().map(CyclesTest::ringOf))
+          .as("the rings that another checker has of %s", watch)
+          .containsExactlyInAnyOrderElementsOf(
+              own(watch).stream().map(CyclesTest::ringOf).collect(Collectors.toSet()));
     }
 
     void withDifferingClocks() {
@@ -320,19 +434,11 @@ class CyclesTest {
       host.tell(facts.get(0));
       host.answerNoRollCall();
       host.play(specs(), facts.subList(1, facts.size()));
-      var trimming = new TrimmingHost(random, seen, recording, any -> {});
-      trimming.answerNoRollCall();
-      trimming.tell(facts.get(0));
-      specs().forEach(trimming::addWatch);
-      trimming.play(0, seen.steps().size(), 6);
-      trimming.finish(facts.get(2));
+      TrimmingHost racer = race(facts);
       for (RingWatch watch : watches) {
         List<Gap> gaps = gapsOf(List.of(host.conclusion(watch.name())));
         verify(watch, own(watch));
-        assertThat(trimming.detections(watch.name()).keySet())
-            .as("the rings that another checker has of %s", watch)
-            .containsExactlyInAnyOrderElementsOf(
-                own(watch).stream().map(Detection::instance).collect(Collectors.toSet()));
+        assertSameRings(watch, racer);
         // A clock that is set back gives several arcs one time.
         if (by >= 0) {
           judgeSkewed(watch, gaps, trouble == 2 && by == 0 ? 0 : 2 * (tolerance + by));

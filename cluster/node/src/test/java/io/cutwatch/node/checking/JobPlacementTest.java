@@ -310,6 +310,15 @@ class JobPlacementTest {
     assertThat(new Split(run()).jobsOf("all")).hasSize(1);
   }
 
+  @Test
+  void aWatchWithCycleIsInOneShareSinceARingMayHaveAnyKeys() {
+    var ring = new WatchSpec("ring", "CYCLE waits[$x,$y]@* FOR 1s", null);
+    ledger.submit(new Command.AddWatches("r", List.of(ring))).join();
+    raise(4);
+
+    assertThat(new Split(run()).jobsOf("ring")).hasSize(1);
+  }
+
   @ParameterizedTest
   @CsvSource({"6, 1", "6, 3", "9, 4", "12, 6", "9, 30"})
   void racersAndTheNodeAfterThemAreInThreeZones(int nodes, int spread) {

@@ -62,25 +62,12 @@ final class LastingRings extends RingFinder {
 
   private long knotSeenWall;
 
-  /** By the watch's base: the latest time until which any history's arcs were swept. */
-  private long baseSweptUntil;
-
   LastingRings(WatchContext watch) {
     super(watch, LiveArcs.WORDS);
     lasting = new Lasting(watch);
     live = new LiveArcs(watch.shard().scratch(), arcs, lists, lasting);
     numbers = new ArcNumbers(watch, term);
     breached = new BreachedArcs(watch);
-    rebased();
-  }
-
-  @Override
-  void rebased() {
-    baseSweptUntil = watch.origin().swept().values().stream().reduce(-Clocks.FOREVER, Math::max);
-  }
-
-  private long sweptInBase(Timeline process) {
-    return watch.origin().swept().getOrDefault(process.history(), -Clocks.FOREVER);
   }
 
   @Override
@@ -155,7 +142,7 @@ final class LastingRings extends RingFinder {
 
   @Override
   boolean wasDecided(long closer) {
-    return arcs.wall(closer) < sweptInBase(arcs.process(closer));
+    return arcs.wall(closer) < watch.origin().sweptUntil(arcs.process(closer).history());
   }
 
   @Override
@@ -183,7 +170,7 @@ final class LastingRings extends RingFinder {
     if (wasDecided(arc)) {
       return NO_RING;
     }
-    if (rank.wall() < baseSweptUntil) {
+    if (rank.wall() < watch.origin().sweptUntil()) {
       watch.note(Flaw.LATE_ARC);
     }
     return ringClosedBy(arc);

@@ -11,6 +11,7 @@ import io.cutwatch.checker.index.Breaks;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.history.Caveats;
+import io.cutwatch.model.Clocks;
 import io.cutwatch.model.ForgottenIds;
 import io.cutwatch.watch.AtLeast;
 import io.cutwatch.watch.Condition;
@@ -159,7 +160,9 @@ public final class Forgettable {
     Participants participants = watch.participants();
     List<Timeline> parties = participants.all().stream().filter(candidates::containsKey).toList();
     parties.stream()
-        .filter(party -> hasAnIntervalLeft(party, condition, participants))
+        .filter(
+            party ->
+                hasAnIntervalLeft(party, condition, participants) || hasAnArcLeft(party, watch))
         .forEach(candidates::remove);
     condition.terms().forEach(term -> keepExamples(term, condition, participants.admitted()));
     if (!participants.isSolo() && !parties.isEmpty()) {
@@ -209,6 +212,14 @@ public final class Forgettable {
                         : !term.negated()
                             && !participants.isSolo()
                             && remnant.leftRaised(term.flag()));
+  }
+
+  /** An arc that a death left open may be in a ring until the sweep has passed that death. */
+  private boolean hasAnArcLeft(Timeline party, Origin watch) {
+    return watch.condition().hasCycle()
+        && requireNonNull(candidates.get(party)).leftRaised(watch.condition().terms().get(0).flag())
+        && party.lifeAfter(party.known()).deadByMicros()
+            >= run.clocks().earliest(watch.sweptUntil(), 0, Clocks.Distance.APART);
   }
 
   /** A term's gaps go by how many processes it is about, by their keys' parts, and by caveats. */

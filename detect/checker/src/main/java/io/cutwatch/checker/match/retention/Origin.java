@@ -195,9 +195,18 @@ public final class Origin {
         || coverage.vouched().getOrDefault(process.history(), UNKNOWN) == process.known();
   }
 
-  /** For CYCLE: by history, what {@link TrimBounds#noteSwept} had been told for the base. */
-  public Map<Long, Long> swept() {
-    return coverage.vouched();
+  /**
+   * For CYCLE: the history's arcs that start before this wall time were decided before the base.
+   */
+  public long sweptUntil(long history) {
+    return coverage.vouched().getOrDefault(history, -Clocks.FOREVER);
+  }
+
+  /**
+   * For CYCLE: no arc that starts at this wall time, or later, needs one that the base left out.
+   */
+  public long sweptUntil() {
+    return sweptUntil(TrimBounds.WHOLE_SWEEP);
   }
 
   public boolean hadSkipped() {

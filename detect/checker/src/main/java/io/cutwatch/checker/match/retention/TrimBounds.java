@@ -32,6 +32,9 @@ import org.jspecify.annotations.Nullable;
  * been read.
  */
 public final class TrimBounds {
+  /** No history has this id, under which a base keeps the time of the sweep itself. */
+  static final long WHOLE_SWEEP = 1L << 48;
+
   /** How far each part of the watch has got with one cast. */
   private record Progress(
       List<ToLongFunction<Timeline>> parts,
@@ -230,13 +233,17 @@ public final class TrimBounds {
    * For CYCLE: all arcs that start before this wall time were decided, as far as they were seen.
    */
   public void noteSwept(long wall) {
+    noteSwept(WHOLE_SWEEP, wall);
     for (Timeline process : origin.participants().admitted()) {
-      long before = origin.swept().getOrDefault(process.history(), 0L);
-      long until = Math.max(before, Math.min(wall, process.lastSeenWall()));
-      // A base stores no negative time.
-      if (until > 0) {
-        swept.put(process.history(), until);
-      }
+      noteSwept(process.history(), Math.min(wall, process.lastSeenWall()));
+    }
+  }
+
+  /** A base stores no negative time. */
+  private void noteSwept(long history, long wall) {
+    long until = Math.max(origin.sweptUntil(history), wall);
+    if (until > 0) {
+      swept.put(history, until);
     }
   }
 
