@@ -239,8 +239,8 @@ public final class KeyIndex {
   private boolean followsHolders(Column column, Column own, long ownRow, Key key) {
     long group =
         groups.inUse(column.row == own.row ? ownRow : groups.findRow(column, key, NULL), column);
-    return group == NULL
-        || (groups.counted(group) == NULL && turns.followsOthers(group, column.isPaired()));
+    boolean isPair = own.isPaired() && own.twins[0] == column;
+    return group == NULL || (groups.counted(group) == NULL && turns.followsOthers(group, isPair));
   }
 
   private boolean followsAny(Column[] others, Column own, long ownRow, Key key) {
