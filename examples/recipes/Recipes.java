@@ -11,7 +11,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -41,6 +40,10 @@ public final class Recipes {
       case "paid-once" -> recipes.paidOnce();
       case "replicas" -> recipes.replicas();
       case "outage" -> recipes.outage();
+      case "votes" -> recipes.votes();
+      case "order" -> recipes.order();
+      case "stale-read" -> recipes.staleRead();
+      case "stuck" -> recipes.stuck();
       default -> throw new IllegalArgumentException("there is no recipe " + args[0]);
     }
     recipes.probes.values().forEach(Probe::close);
@@ -50,20 +53,10 @@ public final class Recipes {
     return probes.computeIfAbsent(name, Probe::open);
   }
 
-  private Probe factsOf(String name) {
-    return probes.computeIfAbsent("facts-" + name, absent -> openFacts(name));
-  }
-
-  private static Probe openFacts(String name) {
-    Probe facts = Probe.open("facts-" + name + "-" + UUID.randomUUID());
-    return facts;
-  }
-
   /** Restarts a process, which then tells another. */
   private void restart(String name, String hearer) {
     process(name).close();
-    factsOf(name).close();
-    probes.keySet().removeAll(Set.of(name, "facts-" + name));
+    probes.remove(name);
     process(hearer).accept(process(name).stamp());
   }
 
@@ -145,7 +138,7 @@ public final class Recipes {
     var database = new Database();
     var first = new StampedLocks(process("worker-1"), "lock", database);
     var second = new StampedLocks(process("worker-2"), "lock", database);
-    KeyedFlag unlocked = factsOf("worker-2").keyedFlag("lock");
+    KeyedFlag unlocked = process("worker-2-unlocked").keyedFlag("lock");
     for (int round = 0; round < 3; round++) {
       first.acquired("acct-3", database::unlock).close();
       first.acquired("acct-9", database::unlock).close();
@@ -163,7 +156,6 @@ public final class Recipes {
   /** Keeps one account. Broken: it does not look at tokens. */
   private final class Store {
     private final KeyedFlag writing = process("store").keyedFlag("writing");
-    private final KeyedFlag wrote = process("store").keyedFlag("wrote");
     private long lastToken;
     private long version;
 
@@ -172,10 +164,7 @@ public final class Recipes {
       if (token < lastToken && !broken) {
         return 0;
       }
-      writing.set(Key.of(account, token), true);
-      wrote.set(Key.of(account, lastToken), false);
-      wrote.set(Key.of(account, token), true);
-      writing.set(Key.of(account, token), false);
+      writing.mark(Key.of(account, token));
       lastToken = token;
       return ++version;
     }
@@ -184,21 +173,21 @@ public final class Recipes {
   /** The first client is paused past its lease, and writes again when it wakes. */
   private void fencing() {
     var store = new Store();
-    write(factsOf("client-1"), store, 1);
-    write(factsOf("client-2"), store, 2);
+    write(process("client-1"), store, 1);
+    write(process("client-2"), store, 2);
     restart("client-2", "client-1");
-    write(factsOf("client-1"), store, 1);
+    write(process("client-1"), store, 1);
     // Two threads of one client then do the same.
-    write(factsOf("client-2"), store, 4);
-    write(factsOf("client-2"), store, 3);
+    write(process("client-2"), store, 4);
+    write(process("client-2"), store, 3);
   }
 
-  private static void write(Probe facts, Store store, long token) {
-    KeyedFlag accepted = facts.keyedFlag("accepted");
+  private static void write(Probe client, Store store, long token) {
+    KeyedFlag accepted = client.keyedFlag("accepted");
     String account = "acct-3";
     long version = store.write(account, token);
     if (version > 0) {
-      accepted.set(Key.of(account, token, version), true);
+      accepted.mark(Key.of(account, token, version));
     }
   }
 
@@ -219,19 +208,77 @@ public final class Recipes {
   /** A follower has an entry of an old term. Broken: it commits that before the leader's. */
   private void replicas() {
     List<Integer> leadersTerms = List.of(1, 2, 2);
-    commit(factsOf("n1"), leadersTerms);
+    commit(process("n1"), leadersTerms);
     restart("n1", "n2");
-    commit(factsOf("n2"), broken ? List.of(1, 1) : leadersTerms);
-    commit(factsOf("n2"), leadersTerms);
+    commit(process("n2"), broken ? List.of(1, 1) : leadersTerms);
+    commit(process("n2"), leadersTerms);
   }
 
-  private static void commit(Probe facts, List<Integer> terms) {
-    KeyedFlag committed = facts.keyedFlag("committed");
+  private static void commit(Probe replica, List<Integer> terms) {
+    KeyedFlag committed = replica.keyedFlag("committed");
     int index = 0;
     for (int term : terms) {
       index++;
-      committed.set(Key.of(index, term), true);
+      committed.mark(Key.of(index, term));
     }
+  }
+
+  /** A voter restarts within a term. Broken: it has not stored its vote. */
+  private void votes() {
+    vote(7, "n2");
+    restart("n1", "n2");
+    vote(7, broken ? "n3" : "n2");
+    vote(8, "n3");
+  }
+
+  private void vote(int term, String candidate) {
+    KeyedFlag voted = process("n1").keyedFlag("voted");
+    voted.mark(Key.of(term, candidate));
+  }
+
+  /** Billing restarts before the depot acts. Broken: it tells the depot before it is paid. */
+  private void order() {
+    Probe billing = process("billing");
+    Probe depot = process("depot");
+    KeyedFlag paid = billing.keyedFlag("paid");
+    KeyedFlag shipping = depot.keyedFlag("shipping");
+    String order = "order-17";
+    byte[] tooEarly = billing.stamp();
+    paid.mark(order);
+    byte[] receipt = billing.stamp();
+    restart("billing", "bank");
+
+    receipt = broken ? tooEarly : receipt;
+    depot.accept(receipt);
+    shipping.mark(order);
+  }
+
+  /** Broken: the store answers a write before the replica has it. */
+  private void staleRead() throws InterruptedException {
+    KeyedFlag acked = process("client").keyedFlag("acked");
+    KeyedFlag serving = process("replica").keyedFlag("serving");
+    String key = "profile";
+    for (int written = 1; written <= 2; written++) {
+      int version = written;
+      acked.mark(Key.of(key, version));
+      Thread.sleep(10);
+      version = broken ? 1 : written;
+      serving.mark(Key.of(key, version));
+      Thread.sleep(10);
+    }
+  }
+
+  /** A worker exits in the middle of a job. Broken: no other takes the job over. */
+  private void stuck() throws InterruptedException {
+    KeyedFlag started = process("worker-1").keyedFlag("started");
+    KeyedFlag finished = process("worker-2").keyedFlag("finished");
+    String job = "export-4";
+    started.mark(job);
+    process("worker-1").close();
+    if (!broken) {
+      finished.mark(job);
+    }
+    Thread.sleep(6_000);
   }
 
   /** The primary exits. Broken: the standby is slow to notice. */

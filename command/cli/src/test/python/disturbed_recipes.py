@@ -11,12 +11,12 @@ import subprocess
 import sys
 import threading
 import time
-import uuid
 
 import cutwatch
 
 LONGER_THAN_AN_OUTAGE_SECONDS = 7
 HEARTBEAT_SECONDS = 0.05
+KEYED_FLAGS = "lock settled accepted committed voted paid shipping acked serving started finished".split()
 
 
 class Service:
@@ -24,13 +24,10 @@ class Service:
 
     def __init__(self, name: str) -> None:
         self.probe = cutwatch.open_probe(name)
-        self.facts = cutwatch.open_probe(f"facts-{name}-{uuid.uuid4()}")
         for flag in "primary", "leader":
             self.probe.flag(flag)
-        for flag in "lock", "settled":
+        for flag in KEYED_FLAGS:
             self.probe.keyed_flag(flag)
-        for flag in "accepted", "committed", "voted":
-            self.facts.keyed_flag(flag)
 
     def serve(self) -> None:
         while line := sys.stdin.readline():
@@ -74,10 +71,13 @@ class Service:
         self.set("leader", False)
 
     def record(self, subject: str, payment: str, token: int, version: int, choice: str) -> None:
-        self.probe.keyed_flag("settled").mark(payment)
-        self.facts.keyed_flag("accepted").set(cutwatch.key_of(subject, token, version), True)
-        self.facts.keyed_flag("committed").set(cutwatch.key_of(subject, choice), True)
-        self.facts.keyed_flag("voted").set(cutwatch.key_of(subject, 1, choice), True)
+        self.mark("settled", payment)
+        self.mark("accepted", subject, token, version)
+        self.mark("committed", subject, choice)
+        self.mark("voted", subject, choice)
+
+    def mark(self, flag: str, *parts: str | int) -> None:
+        self.probe.keyed_flag(flag).mark(cutwatch.key_of(*parts))
 
 
 class Remote:
@@ -117,12 +117,16 @@ class Remote:
 
 def drive(how: str, broken: bool) -> None:
     driver = cutwatch.open_probe("driver")
-    services = [Remote(driver, name) for name in ("worker-1", "worker-2", "db-1", "db-2")]
-    first, second, primary, standby = services
+    services = [Remote(driver, name) for name in ("worker-1", "worker-2", "db-1", "db-2", "billing", "depot")]
+    first, second, primary, standby, billing, depot = services
     dies = how in ("kill", "restart")
 
     for subject in "same", "other":
         first.ask("record", subject, subject, 2, 1, "x")
+    billing.ask("mark", "paid", "early")
+    first.ask("mark", "acked", "profile", 2)
+    first.ask("mark", "started", "early")
+    second.ask("mark", "finished", "early")
     first.ask("lead")
     primary.ask("set", "primary", True)
     driver.flag("testing").set(True)
@@ -137,8 +141,16 @@ def drive(how: str, broken: bool) -> None:
         first.ask("step_down")
         primary.ask("set", "primary", not broken)
 
+    first.ask("mark", "started", "late")
     first.disturb(how)
+    if not broken:
+        first.ask("mark", "finished", "late")
     primary.disturb(how)
+    billing.disturb(how)
+    depot.ask("mark", "shipping", "early")
+    if broken:
+        depot.ask("mark", "shipping", "late")
+    standby.ask("mark", "serving", "profile", 1 if broken else 2)
 
     second.ask("lead")
     if not broken:

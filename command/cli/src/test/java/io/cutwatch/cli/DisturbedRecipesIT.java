@@ -25,7 +25,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 @Tag("slow")
 class DisturbedRecipesIT {
   private static final Path PROGRAM = Path.of("src/test/python/disturbed_recipes.py");
-  private static final String ROSTER = "driver,worker-1,worker-2,db-1,db-2";
+  private static final String ROSTER = "driver,worker-1,worker-2,db-1,db-2,billing,depot";
 
   @TempDir Path directory;
 
@@ -59,11 +59,14 @@ class DisturbedRecipesIT {
         found.add(
             watch.get("name").asText()
                 + (bindings.contains("same") ? " same" : "")
-                + (bindings.contains("other") ? " other" : ""));
+                + (bindings.contains("other") ? " other" : "")
+                + (bindings.contains("early") ? " early" : ""));
       }
     }
 
-    boolean inOneLife = how.equals("thread");
+    // A forked child is another process, and one of the same name.
+    List<String> ofTwoProcesses = List.of("out-of-order same", "diverged same");
+    assertThat(found.removeAll(ofTwoProcesses)).isEqualTo(how.equals("fork"));
     assertThat(found)
         .containsOnly(
             "two-leaders",
@@ -73,10 +76,12 @@ class DisturbedRecipesIT {
             "paid-twice other",
             "out-of-order other",
             "diverged other",
-            "two-votes other",
-            inOneLife ? "out-of-order-in-one same" : "out-of-order same",
-            inOneLife ? "overwritten same" : "diverged same",
-            inOneLife ? "two-votes-in-one same" : "two-votes same");
+            "out-of-order-in-one same",
+            "overwritten same",
+            "two-votes same",
+            "unpaid",
+            "stale-read",
+            "stuck");
   }
 
   private Outcome run(String how, String program, boolean trimmed) throws Exception {

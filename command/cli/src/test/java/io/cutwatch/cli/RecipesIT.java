@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import javax.tools.ToolProvider;
 import org.junit.jupiter.api.BeforeAll;
@@ -43,7 +44,17 @@ class RecipesIT {
 
   /** In the page's order. */
   static List<String> names() {
-    return List.of("leader", "lock", "fencing", "paid-once", "replicas", "outage");
+    return List.of(
+        "leader",
+        "lock",
+        "fencing",
+        "paid-once",
+        "replicas",
+        "outage",
+        "votes",
+        "order",
+        "stale-read",
+        "stuck");
   }
 
   @ParameterizedTest
@@ -58,7 +69,7 @@ class RecipesIT {
 
   @Test
   void soDoesTheWatchForAStoreWithNoVersion() throws Exception {
-    String condition = "writing[$k,$x]@store AND wrote[$k,$y]@store AND $x < $y";
+    String condition = "writing[$k,$x]@store AND ONCE writing[$k,$y]@store AND $x < $y";
     assertThat(Path.of("../../docs", PAGE.page())).content().contains("`" + condition + "`");
 
     assertThat(run("w: " + condition, "fencing correct").expect(0).out()).contains("w: never-held");
@@ -91,15 +102,27 @@ class RecipesIT {
   }
 
   @Test
-  void aBugAmongFactsIsTheSameBugTheNextNight() throws Exception {
-    String watches = PAGE.blocks("yaml").get(names().indexOf("replicas"));
-    String first = run(watches, "--json", "replicas broken").expect(1).out();
-    Files.writeString(directory.resolve("first.json"), first);
+  void aBugAmongProbesWithUuidsInTheirNamesIsTheSameBugTheNextNight() throws Exception {
+    Path watches = directory.resolve("watches.yaml");
+    Files.writeString(watches, PAGE.blocks("yaml").get(names().indexOf("fencing")));
+    String first = Outcome.of("check", aNight(), "--watches", watches, "--json").expect(1).out();
+    Path baseline = Files.writeString(directory.resolve("first.json"), first);
 
-    JsonNode second = run(watches, "--json --baseline first.json", "replicas broken").json();
+    JsonNode second =
+        Outcome.of("check", aNight(), "--watches", watches, "--json", "--baseline", baseline)
+            .json();
 
     assertThat(second.get("baseline").findValuesAsText("gone_count")).containsOnly("0");
     assertThat(second.get("baseline").findValuesAsText("new_count")).containsOnly("0");
+  }
+
+  /** The recipes of 0.5.0 name their probes so. */
+  private Path aNight() throws IOException {
+    return Files.write(
+        directory.resolve("trace.jsonl"),
+        List.of(
+            fact("facts-a-" + UUID.randomUUID(), "accepted", 2, 1),
+            fact("facts-b-" + UUID.randomUUID(), "accepted", 1, 2)));
   }
 
   @Test
@@ -120,11 +143,7 @@ class RecipesIT {
   void thePageShowsOnlyWhatIsRun() throws IOException {
     List<String> program = code(Files.readString(PROGRAM));
 
-    assertThat(PAGE.blocks("yaml"))
-        .hasSize(names().size() + 1)
-        .last()
-        .asString()
-        .startsWith("two-votes:");
+    assertThat(PAGE.blocks("yaml")).hasSize(names().size());
     assertThat(PAGE.blocks("java"))
         .isNotEmpty()
         .allSatisfy(block -> assertThat(program).containsSubsequence(code(block)));
@@ -142,15 +161,9 @@ class RecipesIT {
   }
 
   private Outcome run(String watches, String arguments) throws Exception {
-    return run(watches, "", arguments);
-  }
-
-  private Outcome run(String watches, String options, String arguments) throws Exception {
     Files.writeString(directory.resolve("watches.yaml"), watches);
     ProcessBuilder shell =
-        Recipe.shell(
-            directory,
-            "cutwatch run --watches watches.yaml " + options + " -- java Recipes " + arguments);
+        Recipe.shell(directory, "cutwatch run --watches watches.yaml -- java Recipes " + arguments);
     shell.environment().put("CLASSPATH", classes + ":" + System.getProperty("java.class.path"));
     return Running.toEnd(shell, directory);
   }

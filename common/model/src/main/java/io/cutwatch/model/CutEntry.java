@@ -40,7 +40,8 @@ public record CutEntry(
     @Nullable String note,
     long unstamped,
     Map<String, Long> values,
-    @Nullable Hold hold) {
+    @Nullable Hold hold,
+    @Nullable Once once) {
 
   /**
    * The entry is a hold, and its process may have further entries.
@@ -56,8 +57,60 @@ public record CutEntry(
     }
   }
 
+  /**
+   * The entry is a term with ONCE, and its process may have further entries. It is the stretch from
+   * the flag's first rise on or, if {@code negated}, the stretch before that.
+   *
+   * @param flag as a watch spells it, with its key
+   */
+  public record Once(String flag, boolean negated) {
+    /** The term, without its process. */
+    @Override
+    public String toString() {
+      return (negated ? "NOT ONCE " : "ONCE ") + flag;
+    }
+  }
+
   public CutEntry {
     values = Objects.requireNonNullElse(values, Map.of()); // JSON leaves out an empty one.
+  }
+
+  /** For a local part or a hold. */
+  public CutEntry(
+      String process,
+      String history,
+      long interval,
+      boolean intervalIsBound,
+      long from,
+      long until,
+      Map<String, Long> clock,
+      boolean clockIsBound,
+      boolean open,
+      boolean exited,
+      @Nullable Long startMicros,
+      @Nullable Long endMicros,
+      @Nullable String note,
+      long unstamped,
+      Map<String, Long> values,
+      @Nullable Hold hold) {
+    this(
+        process,
+        history,
+        interval,
+        intervalIsBound,
+        from,
+        until,
+        clock,
+        clockIsBound,
+        open,
+        exited,
+        startMicros,
+        endMicros,
+        note,
+        unstamped,
+        values,
+        hold,
+        null);
   }
 
   /** With an exact number, and no gauge. */
@@ -91,6 +144,7 @@ public record CutEntry(
         note,
         unstamped,
         Map.of(),
+        null,
         null);
   }
 
@@ -111,7 +165,8 @@ public record CutEntry(
         note,
         unstamped,
         values,
-        hold);
+        hold,
+        once);
   }
 
   public boolean inRing() {
@@ -119,7 +174,12 @@ public record CutEntry(
   }
 
   public boolean neverEnds() {
-    return hold != null && hold.endless;
+    return (hold != null && hold.endless) || (once != null && !once.negated);
+  }
+
+  /** Whether it is an interval of its process's local part, of which a cut has at most one. */
+  public boolean showsLocalPart() {
+    return hold == null && once == null;
   }
 
   /** What a detection calls a process beside another of its name. */

@@ -37,7 +37,7 @@ public final class WallOverlap {
     }
     Collection<CutEntry> lastToStart = lastToStartOnEachHost(cut, hosts);
     Boolean overlap = true;
-    for (CutEntry entry : cut) {
+    for (CutEntry entry : thoseThatMayEnd(cut)) {
       long end = requireNonNull(entry.endMicros());
       for (CutEntry other : lastToStart) {
         if (mayEndBefore(entry, other, hosts)) {
@@ -58,7 +58,7 @@ public final class WallOverlap {
       long micros, String history, List<CutEntry> cut, @Nullable Boolean overlap) {
     boolean unsure =
         Boolean.TRUE.equals(overlap)
-            && cut.stream()
+            && thoseThatMayEnd(cut).stream()
                 .anyMatch(
                     e -> !e.history().equals(history) && requireNonNull(e.endMicros()) < micros);
     return unsure ? null : overlap;
@@ -66,7 +66,8 @@ public final class WallOverlap {
 
   /** Whether more history could show that some entry lasted longer. */
   public static boolean maySettle(List<CutEntry> cut) {
-    return !lacksATime(cut) && cut.stream().anyMatch(entry -> entry.open() || entry.exited());
+    return !lacksATime(cut)
+        && thoseThatMayEnd(cut).stream().anyMatch(entry -> entry.open() || entry.exited());
   }
 
   /** The entries that more of their history could show to have reached the latest start, or not. */
@@ -83,7 +84,9 @@ public final class WallOverlap {
     long reached = clocks.latest(latestStart, 0, Clocks.Distance.APART);
     return lacksATime(cut)
         ? List.of()
-        : cut.stream().filter(entry -> requireNonNull(entry.endMicros()) < reached).toList();
+        : thoseThatMayEnd(cut).stream()
+            .filter(entry -> requireNonNull(entry.endMicros()) < reached)
+            .toList();
   }
 
   private static Collection<CutEntry> lastToStartOnEachHost(List<CutEntry> cut, Hosts hosts) {
@@ -102,8 +105,13 @@ public final class WallOverlap {
   }
 
   private static boolean lacksATime(List<CutEntry> cut) {
-    return cut.stream()
-        .anyMatch(e -> e.endMicros() == null || (e.startMicros() == null && e.from() > 0));
+    return cut.stream().anyMatch(entry -> entry.startMicros() == null && entry.from() > 0)
+        || thoseThatMayEnd(cut).stream().anyMatch(entry -> entry.endMicros() == null);
+  }
+
+  /** ONCE outlasts every start. The holds of TWICE have no such answer, since they did end. */
+  private static List<CutEntry> thoseThatMayEnd(List<CutEntry> cut) {
+    return cut.stream().filter(entry -> entry.once() == null || !entry.neverEnds()).toList();
   }
 
   private static long start(CutEntry entry) {

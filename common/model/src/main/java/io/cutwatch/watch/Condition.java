@@ -117,6 +117,11 @@ public record Condition(
     return terms.stream().anyMatch(Term::isCycle);
   }
 
+  /** The terms that have no ONCE. Its constraints may name variables that those lack. */
+  public Condition withoutOnce() {
+    return hasOnce() ? withTerms(terms.stream().filter(term -> !term.once()).toList()) : this;
+  }
+
   public Condition withTerms(List<Term> others) {
     return new Condition(
         others, differences, restrictions, exclusions, orders, withinMicros, forMicros, whileAlive);
@@ -188,7 +193,14 @@ public record Condition(
 
   /** Whether a part of NOT terms alone, if an instance has one, holds while its process is down. */
   public boolean findsOutages() {
-    return forMicros != null && !whileAlive && terms.stream().anyMatch(Term::negated);
+    return countsDowntime() && terms.stream().anyMatch(term -> term.negated() && !term.once());
+  }
+
+  /** Whether FOR can count time in which a process of the match is down. */
+  public boolean countsDowntime() {
+    return forMicros != null
+        && !whileAlive
+        && terms.stream().anyMatch(term -> term.negated() || term.once());
   }
 
   /** Whether a death can start a local part that is no outage, by taking its gauges' values. */

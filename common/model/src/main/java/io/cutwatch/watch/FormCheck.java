@@ -22,7 +22,7 @@ final class FormCheck {
       checkHolds(terms);
     }
     if (condition.hasOnce()) {
-      throw new BadInputException("ONCE cannot be checked yet");
+      OnceCheck.check(condition);
     }
     checkKeys(condition);
     if (terms.stream().filter(Term::counts).count() > ConditionParser.MAX_AT_LEAST) {

@@ -14,6 +14,50 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ConditionParserTest {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ONCE a@p",
+        "NOT ONCE a[k]@p",
+        "ALL NOT ONCE a@w-*",
+        "AT LEAST 2 ONCE a[$k]@w-*",
+        "AT MOST 1 ONCE a@w-*",
+        "ONCE once@once"
+      })
+  void aTermWithOnceIsSpelledAsItWasWritten(String text) {
+    Term term = ConditionParser.parse(text).terms().get(0);
+
+    assertThat(term.once()).isTrue();
+    assertThat(term).hasToString(text);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"once@p", "NOT ONCE @p", "ALL ONCE [k]@w-*", "a@once AND ONCE[once]@q"})
+  void aFlagThatIsNamedOnceStaysAFlag(String text) {
+    assertThat(ConditionParser.parse(text).hasOnce()).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "ONCE NOT a@p | write NOT ONCE",
+        "ONCE ALL a@w-* | ALL goes before ONCE",
+        "ONCE ONCE a@p | given twice",
+        "TWICE ONCE a@w-* | no holds",
+        "ONCE a@p WHILE ALIVE | no death undoes",
+        "ONCE a@p AND TWICE b@w-* | a count must have ONCE too",
+        "ONCE a@p AND g@p > g@q | between two processes",
+        "AT LEAST 2 NOT ONCE a@w-* | write AT MOST",
+        "AT LEAST 2 ONCE a@w-* AND b@p AND b@q | on one process",
+        "AT MOST 1 ONCE a@w-* AND ALL ONCE b@w-* | a count of its own",
+        "AT MOST 1 ONCE a@w-* FOR 1s | when the time starts",
+        "NOT ONCE a[$k]@p | must occur in a term without NOT"
+      })
+  void onceIsRefusedWhereItHasNoClearMeaning(String text, String reason) {
+    assertThatThrownBy(() -> ConditionParser.parse(text)).hasMessageContaining(reason);
+  }
+
   @Test
   void readsEveryFormOfTerm() {
     assertThat(parse("a@p and not b[017]@q AND All Not c[$k]@w-*-x AND d[$k]@$k Within 1.5MS"))

@@ -57,10 +57,11 @@ final class DetectionLayout {
       page.sentence(ring(detection));
     }
     if (detection.cut().stream().allMatch(CutEntry::neverEnds)) {
+      String what = detection.cut().get(0).once() == null ? "holds began" : "flags rose";
       page.sentence(
           isRing
               ? "Each of its arcs was raised in the run."
-              : "Each of these holds began in the run.");
+              : "Each of these " + what + " in the run.");
     } else if (detection.cut().size() > 1) {
       page.sentence("These could have held at once: none ended before another began.");
       if (detection.overlappedOnWallClock() != null) {
@@ -118,6 +119,9 @@ final class DetectionLayout {
   }
 
   private static String number(CutEntry entry) {
+    if (entry.once() != null) {
+      return entry.once().toString();
+    }
     String number = (entry.intervalIsBound() ? "at least " : "") + entry.interval();
     CutEntry.Hold hold = entry.hold();
     if (hold != null && entry.inRing()) {
@@ -143,6 +147,10 @@ final class DetectionLayout {
     }
     Long start = entry.startMicros();
     Long end = entry.endMicros();
+    if (entry.once() != null) {
+      String until = end == null ? "event " + entry.until() : Units.time(end);
+      return entry.open() ? "not raised" + (end == null ? "" : " by " + until) : until;
+    }
     if (entry.open()) {
       String state = entry.exited() ? "open at exit" : "open when detected";
       // An outage holds on after the exit, and may have gone on since it was detected.

@@ -39,6 +39,9 @@ public final class DetectionCodec {
   /** Added if the holds are the arcs of a ring. Each then has its place. */
   private static final int ARCS = 32;
 
+  /** Added if some entry is a {@link CutEntry#once}. Each then says whether it is. */
+  private static final int ONCE = 64;
+
   private static final int NEW_NAME = 0;
 
   private DetectionCodec() {}
@@ -51,9 +54,11 @@ public final class DetectionCodec {
     int exits = Boolean.TRUE.equals(detection.exitsCounted()) ? EXITS_COUNTED : 0;
     int values = detection.cut().stream().allMatch(entry -> entry.values().isEmpty()) ? 0 : VALUES;
     int holds = detection.cut().stream().allMatch(entry -> entry.hold() == null) ? 0 : HOLDS;
+    int once = detection.cut().stream().allMatch(entry -> entry.once() == null) ? 0 : ONCE;
     int arcs = detection.cut().stream().anyMatch(CutEntry::inRing) ? ARCS : 0;
     out.number(
         arcs
+            + once
             + holds
             + PLAIN
             + (allAlive ? ALL_ALIVE : 0)
@@ -71,6 +76,9 @@ public final class DetectionCodec {
       }
       if (holds != 0) {
         writeHold(out, entry.hold());
+      }
+      if (once != 0) {
+        writeOnce(out, entry.once());
       }
     }
     Map<String, Long> join = detection.join();
@@ -103,7 +111,8 @@ public final class DetectionCodec {
   public static Detection decode(String instance, byte[] bytes) {
     var in = new Decoder(bytes);
     long added = in.number() - PLAIN;
-    if (added < 0 || added > ALL_ALIVE + BOUND_NUMBERS + EXITS_COUNTED + VALUES + HOLDS + ARCS) {
+    if (added < 0
+        || added > ALL_ALIVE + BOUND_NUMBERS + EXITS_COUNTED + VALUES + HOLDS + ARCS + ONCE) {
       throw new UncheckedIOException(
           new IOException("not a version of a detection's format that this program knows"));
     }
@@ -176,7 +185,15 @@ public final class DetectionCodec {
         (added & VALUES) == 0 ? Map.of() : readValues(in),
         (added & HOLDS) != 0 && in.flag()
             ? new CutEntry.Hold(text(in), in.flag(), (added & ARCS) == 0 ? null : count(in))
-            : null);
+            : null,
+        (added & ONCE) != 0 && in.flag() ? new CutEntry.Once(text(in), in.flag()) : null);
+  }
+
+  private static void writeOnce(Encoder out, CutEntry.@Nullable Once once) {
+    out.flag(once != null);
+    if (once != null) {
+      out.text(once.flag()).flag(once.negated());
+    }
   }
 
   private static void writeHold(Encoder out, CutEntry.@Nullable Hold hold) {

@@ -280,7 +280,8 @@ public final class Checker {
     return clocksDiffer || hasNewDeath
         ? watches.restartThose(
             watch ->
-                (clocksDiffer && watch.dependsOnClocks()) || (hasNewDeath && watch.findsOutages()))
+                (clocksDiffer && watch.dependsOnClocks())
+                    || (hasNewDeath && watch.countsDowntime()))
         : List.of();
   }
 
@@ -371,7 +372,7 @@ public final class Checker {
     run.revisit().read(runner);
     run.review(nowNanos);
     if (run.attendance().takeRefutation()) {
-      watches.restartThose(WatchChecker::findsOutages);
+      watches.restartThose(WatchChecker::countsDowntime);
     }
     watches.beforeTurns(nowNanos);
     trail.beforeTurns(nowNanos);

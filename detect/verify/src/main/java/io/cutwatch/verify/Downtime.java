@@ -118,6 +118,24 @@ final class Downtime {
         .toList();
   }
 
+  /**
+   * For NOT ONCE, which needs every process of the name: when each that the cut leaves out first
+   * had the flag, or may have had it.
+   */
+  List<WallTime> risesOutsideTheCut(StoredInterval interval) {
+    Need once = Objects.requireNonNull(interval.once);
+    List<WallTime> rises = new ArrayList<>();
+    for (long history : once.value() ? List.<Long>of() : namesakes(interval)) {
+      if (history != interval.history
+          && cut.stream().noneMatch(each -> each.history == history && once.equals(each.once))) {
+        List<WallTime> own = new ArrayList<>();
+        StoredLife.read(histories.apply(history), Set.of(once.flag()), up -> own.add(up.from()));
+        own.stream().limit(1).forEach(rises::add);
+      }
+    }
+    return rises;
+  }
+
   private List<Namesake> namesakesOf(StoredInterval interval) {
     return beside.computeIfAbsent(
         interval,

@@ -52,7 +52,7 @@ final class IntervalReader {
   /** Those whose part does not hold at their position, but would once the process had died. */
   private final List<StoredInterval> dying = new ArrayList<>();
 
-  /** By part, or by the claim of a hold. */
+  /** By part, or by the claim of a hold or of ONCE. */
   private final Map<Object, Followed> parts = new HashMap<>();
 
   private final Map<FlagId, List<Followed>> partsByFlag = new HashMap<>();
@@ -77,9 +77,14 @@ final class IntervalReader {
   }
 
   private Followed followed(StoredInterval interval) {
+    Need once = interval.once;
+    if (once != null) {
+      return parts.computeIfAbsent(once, absent -> follow(new OnceState(once), Set.of(once)));
+    }
     HoldState.Claim hold = interval.hold;
     return hold == null
-        ? parts.computeIfAbsent(interval.part, absent -> follow(interval.part))
+        ? parts.computeIfAbsent(
+            interval.part, absent -> follow(new PartState(interval.part), interval.part))
         : parts.computeIfAbsent(hold, absent -> follow(hold));
   }
 
@@ -95,8 +100,8 @@ final class IntervalReader {
     return followed;
   }
 
-  private Followed follow(Set<Need> part) {
-    Followed followed = new Followed(new PartState(part), new ArrayList<>());
+  private Followed follow(PartState state, Set<Need> part) {
+    Followed followed = new Followed(state, new ArrayList<>());
     for (FlagId source :
         part.stream().flatMap(need -> need.flag().sources().stream()).distinct().toList()) {
       partsByFlag.computeIfAbsent(source, flag -> new ArrayList<>()).add(followed);
@@ -222,7 +227,9 @@ final class IntervalReader {
       case RAISE_KEY, LOWER_KEY -> change(cursor, true, type == RAISE_KEY);
       case GAP, RESTART -> {
         for (Followed part : parts.values()) {
-          finish(part, cursor);
+          if (!(part.state instanceof OnceState once) || once.takeSplit(type == GAP)) {
+            finish(part, cursor);
+          }
           part.state.forget(
               type == RESTART && cursor.record.argument() != RESTART_UNBORN, position);
         }
@@ -269,7 +276,9 @@ final class IntervalReader {
 
   private void finish(Followed part, HistoryCursor cursor) {
     part.running.forEach(interval -> interval.finish(cursor, wallBefore, deathAt(cursor)));
-    part.running.stream().filter(interval -> interval.end().byItself()).forEach(surviving::add);
+    part.running.stream()
+        .filter(interval -> interval.once == null && interval.end().byItself())
+        .forEach(surviving::add);
     running -= part.running.size();
     part.running.clear();
   }

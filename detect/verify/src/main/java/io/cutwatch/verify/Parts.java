@@ -16,6 +16,7 @@ import io.cutwatch.watch.Names;
 import io.cutwatch.watch.Operand;
 import io.cutwatch.watch.Term;
 import io.cutwatch.watch.Variable;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -83,7 +84,7 @@ final class Parts {
       Condition condition, Detection detection, @Nullable List<String> roster) {
     checkConstraints(condition, detection);
     Map<Operand, Set<Need>> roles = new LinkedHashMap<>();
-    for (Term term : condition.terms()) {
+    for (Term term : condition.withoutOnce().terms()) {
       for (Operand process : processesOf(term, roster)) {
         roles.computeIfAbsent(process, role -> new HashSet<>()).add(needOf(term, detection));
       }
@@ -97,7 +98,7 @@ final class Parts {
     List<CutEntry> cut = detection.cut();
     Map<String, List<Integer>> entriesByName =
         IntStream.range(0, cut.size())
-            .filter(i -> cut.get(i).hold() == null)
+            .filter(i -> cut.get(i).showsLocalPart())
             .boxed()
             .collect(Collectors.groupingBy(i -> nameOf(cut.get(i))));
     Map<Operand, List<Integer>> choices = new LinkedHashMap<>();
@@ -127,7 +128,7 @@ final class Parts {
   static List<Counted> counted(
       Condition condition, Detection detection, @Nullable List<String> roster) {
     return condition.terms().stream()
-        .filter(term -> term.counts() && !term.countsHolds())
+        .filter(term -> term.counts() && !term.countsHolds() && !term.once())
         .map(term -> new Counted(needOf(term, detection), term.process(), roster))
         .distinct()
         .toList();
@@ -226,7 +227,7 @@ final class Parts {
     return roster.stream().filter(glob::matches).map(Name::new).toList();
   }
 
-  private static String valueOf(Operand operand, Detection detection) {
+  static String valueOf(Operand operand, Detection detection) {
     return KeyParts.textOf(operand, variable -> boundTo(variable, detection));
   }
 
@@ -246,7 +247,7 @@ final class Parts {
         ? null
         : detection.cut().stream()
             .filter(entry -> entry.process().equals(value) && !nameOf(entry).equals(value))
-            .findAny()
+            .max(Comparator.comparing(CutEntry::showsLocalPart))
             .orElse(null);
   }
 }

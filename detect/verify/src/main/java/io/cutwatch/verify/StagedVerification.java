@@ -56,12 +56,13 @@ final class StagedVerification {
   private void listReadings(@Nullable List<String> roster) {
     List<CutEntry> entries = detection.cut();
     List<String> parted =
-        entries.stream().filter(entry -> entry.hold() == null).map(CutEntry::history).toList();
+        entries.stream().filter(CutEntry::showsLocalPart).map(CutEntry::history).toList();
     if (entries.isEmpty() || parted.stream().distinct().count() < parted.size()) {
       throw Objection.refuted("a cut has one interval for each of its histories");
     }
     long livesUntil = livesUntil();
     Map<CutEntry, HoldState.Claim> holds = HoldState.claims(condition, detection);
+    Map<CutEntry, Need> once = OnceClaims.of(condition, detection, roster);
     for (List<Set<Need>> parts : Parts.readings(condition, detection, roster)) {
       var reading =
           new TermAssignment(
@@ -76,6 +77,7 @@ final class StagedVerification {
                               entries.get(i),
                               part,
                               holds.isEmpty() ? null : holds.get(entries.get(i)),
+                              once.isEmpty() ? null : once.get(entries.get(i)),
                               livesUntil,
                               detection.exitsCounted() == null,
                               condition)));

@@ -65,6 +65,9 @@ final class StoredInterval {
   /** For a hold, whose part is empty. */
   final HoldState.@Nullable Claim hold;
 
+  /** For a term with ONCE, whose part is empty too. */
+  final @Nullable Need once;
+
   /** The wall time until which its process must be seen alive, if its life has ended. */
   final long livesUntil;
 
@@ -89,12 +92,14 @@ final class StoredInterval {
       CutEntry entry,
       Set<Need> part,
       HoldState.@Nullable Claim hold,
+      @Nullable Need once,
       long livesUntil,
       boolean excusesClose,
       Condition condition) {
     this.excusesClose = excusesClose;
     this.hold = hold;
-    boolean onlyNot = hold == null && part.stream().noneMatch(Need::value);
+    this.once = once;
+    boolean onlyNot = entry.showsLocalPart() && part.stream().noneMatch(Need::value);
     holdsWhileDown = onlyNot && condition.findsOutages();
     seesGaugesDie = onlyNot && condition.seesGaugesDie();
     this.livesUntil = livesUntil;
@@ -108,6 +113,11 @@ final class StoredInterval {
    */
   @Nullable Objection objection() {
     return objection;
+  }
+
+  /** Whether a death does not end it. */
+  boolean outlastsItsProcess() {
+    return holdsWhileDown || once != null;
   }
 
   Start start() {

@@ -39,11 +39,11 @@ final class TermAssignment {
     this.counted = counted;
     for (int entry = 0; entry < cut.size(); entry++) {
       List<Option> own = new ArrayList<>();
-      boolean isHold = cut.get(entry).hold() != null;
-      if (isHold) {
+      boolean isPart = cut.get(entry).showsLocalPart();
+      if (!isPart) {
         own.add(new Option(intervals.apply(entry, Set.of()), 0));
       }
-      for (int terms = 0; !isHold && terms < 1 << counted.size(); terms++) {
+      for (int terms = 0; isPart && terms < 1 << counted.size(); terms++) {
         Set<Need> part = new HashSet<>(named.get(entry));
         if (add(terms, Parts.nameOf(cut.get(entry)), part) && !part.isEmpty()) {
           own.add(new Option(intervals.apply(entry, part), terms));

@@ -80,12 +80,13 @@ final class WallTimes implements WallOverlap.Hosts {
    */
   Function<StoredInterval, Optional<Objection>> judge(
       Condition condition, @Nullable Long sinceMicros, Collection<Long> all) {
-    if (condition.wallKeyword() == null && sinceMicros == null) {
+    if (condition.wallKeyword() == null && sinceMicros == null && !condition.hasOnce()) {
       return any -> Optional.empty();
     }
-    Downtime downtime = condition.findsOutages() ? new Downtime(histories, all, cut) : null;
+    Downtime downtime =
+        condition.findsOutages() || condition.hasOnce() ? new Downtime(histories, all, cut) : null;
     Deadline start = latestStart(downtime);
-    boolean allMayBeDown = cut.stream().allMatch(interval -> interval.holdsWhileDown);
+    boolean allMayBeDown = cut.stream().allMatch(StoredInterval::outlastsItsProcess);
     Long within = condition.withinMicros();
     Long lasting = condition.forMicros();
     long blackout =
@@ -102,6 +103,10 @@ final class WallTimes implements WallOverlap.Hosts {
         if (downtime != null && interval.holdsWhileDown) {
           end = withDowntime(interval, downtime, sinceMicros);
           raises = downtime.raisesOfNamesakes(interval);
+        } else if (downtime != null && interval.once != null) {
+          end = asOnce(interval, downtime, sinceMicros);
+          raises = downtime.risesOutsideTheCut(interval);
+          requireNoneBefore(start, raises, process);
         }
         if (armed != null) {
           require(interval, end, armed, own + " ends before the watch applies");
@@ -121,7 +126,7 @@ final class WallTimes implements WallOverlap.Hosts {
             requireUnseenDeathsWithin(within, interval, late);
           }
         }
-        if (condition.whileAlive() && !end.byItself()) {
+        if (condition.whileAlive() && !end.byItself() && interval.once == null) {
           require(interval, end, start, "an interval starts after " + process + " was last alive");
         }
         StoredInterval.End life = interval.diedTooSoon();
@@ -229,11 +234,23 @@ final class WallTimes implements WallOverlap.Hosts {
     return down ? end.lasting(downtime.downUntil(interval)) : end;
   }
 
+  /** Only a rise ends it. Otherwise it lasts as long as its history or, after a death, the run. */
+  private static StoredInterval.End asOnce(
+      StoredInterval interval, Downtime downtime, @Nullable Long sinceMicros) {
+    StoredInterval.End end = interval.end();
+    boolean endless =
+        interval.entry.neverEnds()
+            || (end.open()
+                && end.death() != null
+                && (sinceMicros == null || downtime.runLastsUntil(sinceMicros)));
+    return endless ? end.lasting(Clocks.FOREVER - 1) : end;
+  }
+
   private static void requireNoneBefore(Deadline needed, List<WallTime> raises, String process) {
     for (WallTime raise : raises) {
       if (!needed.isSurelyReachedBy(List.of(raise))) {
         String reason =
-            "the outage of " + process + " ends too soon, by another process of that name";
+            "the interval of " + process + " ends too soon, by another process of that name";
         throw raise.clock().checked() ? Objection.unproven(reason) : Objection.refuted(reason);
       }
     }
@@ -253,7 +270,8 @@ final class WallTimes implements WallOverlap.Hosts {
         throw Objection.unproven(otherwise + ", by a clock that may have been set back");
       }
       // An outage is measured from the last moment at which a live process may have died.
-      boolean exact = !clock.checked() || cut.stream().noneMatch(each -> each.holdsWhileDown);
+      boolean exact =
+          !clock.checked() || cut.stream().noneMatch(StoredInterval::outlastsItsProcess);
       throw exact ? Objection.refuted(otherwise) : Objection.unproven(otherwise);
     }
     if (!needed.isSurelyReachedBy(timesLived(interval, end))) {
@@ -362,12 +380,15 @@ final class WallTimes implements WallOverlap.Hosts {
         entry.clock(),
         entry.clockIsBound(),
         end.open(),
-        end.death() != null,
+        end.death() != null && interval.once == null,
         entry.startMicros(),
-        aliveMicros(interval, end),
+        interval.once != null && end.open()
+            ? Math.max(end.aliveMicros(), Objects.requireNonNull(entry.endMicros()))
+            : aliveMicros(interval, end),
         entry.note(),
         entry.unstamped(),
         entry.values(),
-        entry.hold());
+        entry.hold(),
+        entry.once());
   }
 }

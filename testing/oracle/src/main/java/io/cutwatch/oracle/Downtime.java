@@ -226,6 +226,18 @@ final class Downtime {
     return deaths == Deaths.IN_FAVOUR ? life.found : life.seen;
   }
 
+  /** The interval, lasting until this time or else for ever, whether its process lives or not. */
+  Interval outlasting(Interval interval, @Nullable Long endMicros) {
+    long opened =
+        lives.stream()
+            .filter(life -> life.process.equals(interval.process()))
+            .findFirst()
+            .orElseThrow()
+            .born;
+    return interval.lasting(
+        interval.startMicros(), requireNonNullElse(endMicros, NEVER), opened, uptime);
+  }
+
   /** An outage that never ends lasts as long as the run. */
   boolean runLastsUntil(@Nullable Long micros) {
     return micros == null || uptime.lastsUntil(micros);

@@ -18,7 +18,7 @@ final class Instances {
   private final Watch watch;
   private final List<String> variables;
   private final Set<String> processVariables = new HashSet<>();
-  private final Set<String> keys = new TreeSet<>();
+  private final Set<String> keys;
   private final Map<Watch.Term, List<String>> namedProcesses = new HashMap<>();
   private final Map<String, String> binding = new HashMap<>();
   private final Map<Set<Fact>, List<Map<String, String>>> found = new LinkedHashMap<>();
@@ -51,12 +51,15 @@ final class Instances {
         namedProcesses.put(term, term.processesIn(execution.roster()));
       }
     }
-    for (String process : execution.roster()) {
-      execution.everRaised(process).stream()
-          .map(FlagId::key)
-          .filter(Objects::nonNull)
-          .forEach(keys::add);
-    }
+    keys = keysIn(execution);
+  }
+
+  static Set<String> keysIn(Execution execution) {
+    return execution.roster().stream()
+        .flatMap(process -> execution.everRaised(process).stream())
+        .map(FlagId::key)
+        .filter(Objects::nonNull)
+        .collect(Collectors.toCollection(TreeSet::new));
   }
 
   private void bindFrom(int next) {
@@ -82,7 +85,7 @@ final class Instances {
     }
     String variable = variables.get(next);
     boolean isProcess = processVariables.contains(variable);
-    for (String value : isProcess ? execution.roster() : keysFor(variable)) {
+    for (String value : isProcess ? execution.roster() : keysFor(variable, watch, keys)) {
       if (!isProcess || processVariables.stream().noneMatch(v -> value.equals(binding.get(v)))) {
         binding.put(variable, value);
         bindFrom(next + 1);
@@ -101,7 +104,7 @@ final class Instances {
   }
 
   /** For a part of a key, the values that it has in the keys that were raised. */
-  private Set<String> keysFor(String variable) {
+  static Set<String> keysFor(String variable, Watch watch, Set<String> keys) {
     for (Watch.Term term : watch.terms()) {
       List<String> parts = term.keyParts();
       if (!term.negated() && parts.size() > 1 && parts.contains(variable)) {

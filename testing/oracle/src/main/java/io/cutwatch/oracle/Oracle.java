@@ -123,7 +123,7 @@ public final class Oracle {
     return parts.values().stream().map(part -> candidates.of(part, parts.keySet())).toList();
   }
 
-  private static List<Interval> candidates(
+  static List<Interval> candidates(
       Execution execution,
       Watch watch,
       Set<Fact> part,

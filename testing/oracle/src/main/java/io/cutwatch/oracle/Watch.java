@@ -74,7 +74,7 @@ public record Watch(
   }
 
   /**
-   * {@code [ALL] [NOT] flag[key]@process}. A key or process that starts with {@code $} is a
+   * {@code [ALL] [NOT] [ONCE] flag[key]@process}. A key or process that starts with {@code $} is a
    * variable, and so is such a part of a key, between commas. With {@code all}, or with {@code
    * atLeast} above 0, the process is a glob.
    */
@@ -85,7 +85,8 @@ public record Watch(
       String flag,
       @Nullable String key,
       String process,
-      Count count) {
+      Count count,
+      boolean once) {
 
     /** What {@code atLeast} counts. AT MOST n is FEWER than n + 1. */
     public enum Count {
@@ -105,6 +106,17 @@ public record Watch(
       this(all, atLeast, negated, flag, key, process, Count.PROCESSES);
     }
 
+    public Term(
+        boolean all,
+        int atLeast,
+        boolean negated,
+        String flag,
+        @Nullable String key,
+        String process,
+        Count count) {
+      this(all, atLeast, negated, flag, key, process, count, false);
+    }
+
     public Term(boolean all, boolean negated, String flag, @Nullable String key, String process) {
       this(all, 0, negated, flag, key, process);
     }
@@ -115,11 +127,15 @@ public record Watch(
     }
 
     public Term withFlag(String other) {
-      return new Term(all, atLeast, negated, other, key, process, count);
+      return new Term(all, atLeast, negated, other, key, process, count, once);
     }
 
     public Term withKey(@Nullable String other) {
-      return new Term(all, atLeast, negated, flag, other, process, count);
+      return new Term(all, atLeast, negated, flag, other, process, count, once);
+    }
+
+    public Term withOnce() {
+      return new Term(all, atLeast, negated, flag, key, process, count, true);
     }
 
     /** With one variable in place of all the parts of its key. */
@@ -161,6 +177,7 @@ public record Watch(
             case TWICE -> "TWICE ";
           }
           + (negated ? "NOT " : "")
+          + (once ? "ONCE " : "")
           + Syntax.name(flag)
           + (key == null ? "" : "[" + keyBy(Term::spell) + "]")
           + "@"
@@ -179,6 +196,10 @@ public record Watch(
 
   public boolean hasGauges() {
     return terms.stream().anyMatch(term -> GaugeTest.named(term.flag) != null);
+  }
+
+  public boolean hasOnce() {
+    return terms.stream().anyMatch(Term::once);
   }
 
   public boolean hasHolds() {

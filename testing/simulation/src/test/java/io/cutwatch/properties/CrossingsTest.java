@@ -59,6 +59,23 @@ class CrossingsTest {
     assertThat(agreedMatches.sum()).isPositive();
   }
 
+  @Test
+  void eachSceneWithOnceAnswersAsTheOracleDoesWithAndWithoutARetentionOrNamesAGap() {
+    Seeds.check(
+        400,
+        WithOnce::generate,
+        (scenario, seed) -> {
+          if (scenario.watches().stream().allMatch(watch -> WithOnce.isTaken(watch, scenario))) {
+            new Scene(scenario, WithOnce.generate(seed), seed).check();
+          }
+        });
+
+    if (Long.getLong("seed") == null) {
+      assertThat(agreedMatches.sum()).isGreaterThan(excused.sum() / 2);
+      assertThat(agreedPasses.sum()).isGreaterThan(excused.sum() / 2);
+    }
+  }
+
   void check(Scenario scenario, long seed) {
     new Scene(scenario, Crossings.generate(seed), seed).check();
   }
@@ -206,8 +223,13 @@ class CrossingsTest {
           .as("found by %s only under a retention, beside %s", key, whole.gaps())
           .isEmpty();
       boolean hasAChoice = Crossings.counts(entrance.last()) || entrance.last().comparesProcesses();
+      // With ONCE, a cut has the namesakes and the members of a count that had come by then.
+      boolean mayDiffer =
+          entrance.last().hasOnce()
+              ? hasAChoice || !staging.aliases().isEmpty()
+              : hasAChoice && staging.hasStrangers();
       trimmed.found().values().stream()
-          .filter(found -> found.afterGaps().isEmpty() && !(hasAChoice && staging.hasStrangers()))
+          .filter(found -> found.afterGaps().isEmpty() && !mayDiffer)
           .forEach(
               found ->
                   assertThat(cutOf(found))

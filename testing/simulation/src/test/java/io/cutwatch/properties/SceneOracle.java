@@ -2,9 +2,12 @@ package io.cutwatch.properties;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.Detection;
 import io.cutwatch.oracle.Answer;
 import io.cutwatch.oracle.Counting;
+import io.cutwatch.oracle.OnceOracle;
+import io.cutwatch.oracle.OnceOracle.Knowledge;
 import io.cutwatch.oracle.Oracle;
 import io.cutwatch.oracle.Scenario;
 import io.cutwatch.oracle.Step;
@@ -15,31 +18,49 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /** Says which instances of a watch of any form must match, and which may. */
 record SceneOracle(Scenario scenario, Staging staging) {
   private record Instances(Collection<Object> found, Collection<Object> right) {}
 
-  /** The oracle knows no shared name, and of holds no outage or kill. */
+  /** The oracle knows shared names only with ONCE, and of holds no outage or kill. */
   boolean knows(Watch watch) {
-    return staging.aliases().isEmpty()
+    return (staging.aliases().isEmpty() || watch.hasOnce())
         && !(watch.hasHolds() && (staging.killed() || Runs.findsOutages(watch)));
   }
 
   void allows(Watch watch, Collection<Detection> found) {
-    Instances each = instances(watch, found, staging.killed() ? Oracle::possibleAnswers : exact());
+    Instances each = instances(watch, found, staging.killed() ? Knowledge.POSSIBLE : exact());
     assertThat(each.right).as("those that %s may find", watch.name()).containsAll(each.found);
   }
 
   /** Each is the earliest match, with true numbers and clocks. A count has no earliest. */
   void confirms(Watch watch, Collection<Detection> found, Recording recording) {
-    if (!staging.killed() && (watch.hasHolds() || !Crossings.counts(watch))) {
+    if (watch.hasOnce()) {
+      confirmsLocalParts(watch, found);
+    } else if (!staging.killed() && (watch.hasHolds() || !Crossings.counts(watch))) {
       found.forEach(new Judge(new Scenario(scenario.steps(), List.of(watch)), recording)::detected);
     }
   }
 
+  private void confirmsLocalParts(Watch watch, Collection<Detection> found) {
+    if (staging.killed() || !staging.aliases().isEmpty() || Crossings.counts(watch)) {
+      return;
+    }
+    var earliest = OnceOracle.matches(scenario, watch, staging::nameOf, exact());
+    for (Detection each : found) {
+      assertThat(
+              each.cut().stream()
+                  .filter(CutEntry::showsLocalPart)
+                  .collect(Collectors.toMap(CutEntry::process, entry -> (int) entry.interval())))
+          .as("the local parts of %s", each)
+          .isEqualTo(earliest.get(WithOnce.instanceOf(watch, each)));
+    }
+  }
+
   void asksNoMore(Watch watch, Collection<Detection> found) {
-    Instances each = instances(watch, found, staging.killed() ? Oracle::certainAnswers : exact());
+    Instances each = instances(watch, found, staging.killed() ? Knowledge.CERTAIN : exact());
     assertThat(each.found).as("those that %s found", watch.name()).containsAll(each.right);
   }
 
@@ -62,12 +83,23 @@ record SceneOracle(Scenario scenario, Staging staging) {
     }
   }
 
-  private Function<Scenario, Map<String, Answer>> exact() {
-    return staging.live() ? Oracle::liveAnswers : Oracle::answers;
+  private Knowledge exact() {
+    return staging.live() ? Knowledge.LIVE : Knowledge.TRACE;
   }
 
-  private Instances instances(
-      Watch watch, Collection<Detection> found, Function<Scenario, Map<String, Answer>> oracle) {
+  private Instances instances(Watch watch, Collection<Detection> found, Knowledge knowledge) {
+    if (watch.hasOnce()) {
+      return new Instances(
+          found.stream().<Object>map(each -> WithOnce.instanceOf(watch, each)).toList(),
+          List.copyOf(OnceOracle.matches(scenario, watch, staging::nameOf, knowledge).keySet()));
+    }
+    Function<Scenario, Map<String, Answer>> oracle =
+        switch (knowledge) {
+          case TRACE -> Oracle::answers;
+          case LIVE -> Oracle::liveAnswers;
+          case CERTAIN -> Oracle::certainAnswers;
+          case POSSIBLE -> Oracle::possibleAnswers;
+        };
     if (watch.hasHolds()) {
       Answer answer =
           oracle.apply(new Scenario(scenario.steps(), List.of(watch))).get(watch.name());

@@ -30,6 +30,9 @@ import io.cutwatch.oracle.Scenario;
 import io.cutwatch.properties.Recording.History;
 import io.cutwatch.verify.StoredRun;
 import io.cutwatch.verify.Verifier;
+import io.cutwatch.watch.Condition;
+import io.cutwatch.watch.ConditionParser;
+import io.cutwatch.watch.Term;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -307,8 +310,12 @@ final class TrimmingHost implements Findings {
     fresh
         .found()
         .forEach(
-            (instance, cut) ->
-                assertThat(cuts.get(instance)).as("the cut of %s", instance).isEqualTo(cut));
+            (instance, cut) -> {
+              assertThat(cuts).containsKey(instance);
+              if (!showsAnyChoice(instance.get(0))) {
+                assertThat(cuts.get(instance)).as("the cut of %s", instance).isEqualTo(cut);
+              }
+            });
     fresh
         .conclusions()
         .forEach(
@@ -317,6 +324,14 @@ final class TrimmingHost implements Findings {
               assertThat(gaps(ours)).as("the gaps of %s", watch).isEqualTo(gaps(theirs));
               assertThat(held(ours)).as("the terms of %s", watch).isEqualTo(held(theirs));
             });
+  }
+
+  /** With ONCE, a cut has the namesakes and the members of a count that had come by then. */
+  private boolean showsAnyChoice(String watch) {
+    Condition condition = ConditionParser.parse(watches.get(watch).spec().condition());
+    return condition.hasOnce()
+        && (condition.terms().stream().anyMatch(Term::counts)
+            || Runs.roster(recording).size() < recording.histories().size());
   }
 
   /**

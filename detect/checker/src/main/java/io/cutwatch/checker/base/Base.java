@@ -359,6 +359,15 @@ public final class Base {
         : abridgements.computeIfAbsent(history, first -> Abridgement.of(entry, prelude(history)));
   }
 
+  /** False if its prelude has every record of the term's flag, and no namesake is forgotten. */
+  public boolean mayLackRecords(long history, Term term) {
+    return generation() > 0
+        || (cutoff(history).position() > 0
+            && (!untraced().isEmpty()
+                || !hasWholeCounts()
+                || abridgement(history).flags().contains(FlagKind.of(term))));
+  }
+
   private boolean hasEveryRecordOf(Condition condition) {
     if (abridgedAnywhere == null) {
       abridgedAnywhere =

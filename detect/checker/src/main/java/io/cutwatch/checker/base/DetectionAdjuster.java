@@ -77,7 +77,8 @@ public final class DetectionAdjuster {
         note,
         entry.unstamped(),
         values,
-        entry.hold());
+        entry.hold(),
+        entry.once());
   }
 
   /**

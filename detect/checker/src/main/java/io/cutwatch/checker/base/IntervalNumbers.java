@@ -19,7 +19,7 @@ public final class IntervalNumbers {
 
   public IntervalNumbers(Base base, Condition condition) {
     this.base = base;
-    this.condition = FlagsOnly.derived(condition);
+    this.condition = FlagsOnly.derived(condition.withoutOnce());
     counted = base.hasCounted(condition);
   }
 

@@ -49,10 +49,10 @@ import org.jspecify.annotations.Nullable;
  * ends it with the same tables, flags and numbers, and can go on with the rest of the history.
  *
  * <p>It keeps each flag's last rise and, where a watch may ask since when the flag has been down,
- * its last fall; the {@link KeptValues} of gauges; the last word of each process that has ended;
- * the receives that brought news of {@link LossesHeard}; and the rare records of deaths, restarts
- * and gaps, a doubt or two, and the last SIGNAL. A SKIP with no GAP before it leads from each to
- * the next.
+ * its last fall; under ONCE, its first rise and fall; the {@link KeptValues} of gauges; the last
+ * word of each process that has ended; the receives that brought news of {@link LossesHeard}; and
+ * the rare records of deaths, restarts and gaps, a doubt or two, and the last SIGNAL. A SKIP with
+ * no GAP before it leads from each to the next.
  *
  * <p>Once tainted, it keeps the last word of every peer. That may show that an end follows a doubt,
  * and a checker that ran through the cut remembers who heard it.
@@ -62,12 +62,14 @@ final class Prelude {
    * What the watches need of a prelude.
    *
    * @param negated the keyed flags whose falls are kept
+   * @param once the flags whose first rises are kept
    * @param tests the derived flags whose last changes must stay where they were
    * @param silent the histories whose last word is kept, since no later one will stand for it
    */
   record Wanted(
       Set<FlagKind> watched,
       Set<FlagKind> negated,
+      Set<FlagKind> once,
       Set<FlagKind> tests,
       Set<Long> silent,
       Forgotten forgotten) {}
@@ -85,7 +87,10 @@ final class Prelude {
     /** By key and number: the starts of the open holds but 0, and the end of that one. */
     final Map<Object, Map<Long, Kept>> holds = new HashMap<>();
 
-    Changes(boolean watched, boolean keepsFalls) {
+    final @Nullable FirstIntervals firsts;
+
+    Changes(boolean watched, boolean keepsFalls, boolean keepsFirsts) {
+      firsts = keepsFirsts ? new FirstIntervals() : null;
       this.watched = watched;
       this.keepsFalls = keepsFalls;
     }
@@ -98,9 +103,13 @@ final class Prelude {
       rises.clear();
       falls.clear();
       holds.clear();
+      if (firsts != null) {
+        firsts.endAll();
+      }
     }
 
     void addTo(List<Kept> all) {
+      all.addAll(firsts == null ? List.of() : firsts.records());
       all.addAll(rises.values());
       all.addAll(falls.values());
       holds.values().forEach(own -> all.addAll(own.values()));
@@ -186,7 +195,8 @@ final class Prelude {
             flag ->
                 new Changes(
                     wanted.watched().contains(flag),
-                    !flag.keyed() || wanted.negated().contains(flag)));
+                    !flag.keyed() || wanted.negated().contains(flag),
+                    wanted.once().contains(flag)));
   }
 
   /** Takes the record that the replay has just read. */
@@ -276,6 +286,11 @@ final class Prelude {
       flag.holds.remove(key);
     }
     lastEvent = flag.watched ? replay.record.time() : lastEvent;
+    if (flag.firsts != null && flag.firsts.wants(key, replay)) {
+      String shared = note;
+      flag.firsts.add(keep(type));
+      note = shared;
+    }
     if (isGauge.of(replay)) {
       values.take(replay, keep(type));
     } else if (replay.record.hasValue()) {
@@ -382,7 +397,12 @@ final class Prelude {
       all.add(lastSignal);
     }
     all.sort(Comparator.comparingLong(Kept::offset));
-    all.forEach(this::write);
+    for (int i = 0; i < all.size(); i++) {
+      // A key's first change may be its last too.
+      if (i == 0 || !all.get(i).equals(all.get(i - 1))) {
+        write(all.get(i));
+      }
+    }
     raisedTwiceByFlag.forEach(
         (flag, count) ->
             out.number(HistoryFormat.extendedHead(RAISED_TWICE)).number(flag).number(count));

@@ -78,7 +78,8 @@ final class PreludeMaker {
     wanted =
         new Prelude.Wanted(
             flagsOf(terms.stream()),
-            flagsOf(terms.stream().filter(Term::negated)),
+            flagsOf(terms.stream().filter(term -> term.negated() && !term.once())),
+            flagsOf(terms.stream().filter(Term::once)),
             flagsOf(terms.stream().filter(term -> LocalTest.isNamed(term.flag()))),
             cut.silent(),
             forgotten);
@@ -88,6 +89,7 @@ final class PreludeMaker {
   private static List<Condition> oneForEachListOfTerms(Stream<Condition> conditions) {
     Set<List<?>> seen = new HashSet<>();
     return conditions
+        .map(Condition::withoutOnce)
         .map(FlagsOnly::derived)
         .filter(condition -> seen.add(List.of(condition.terms(), condition.orders())))
         .toList();

@@ -8,7 +8,7 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Whether an end precedes any of some starts, one for each process, which only move forward.
+ * Whether an end precedes any of some starts. Only the latest on each process matters.
  *
  * <p>Many starts share one growing cone, so that no record is scanned twice. A few are each asked
  * about as {@link Handoffs}, which costs far less than a cone that has to reach every process.
@@ -60,10 +60,13 @@ public final class Starts {
       joined.add(timeline, time);
       return;
     }
-    if (!timelines.contains(timeline)) {
+    int index = timelines.indexOf(timeline);
+    if (index < 0) {
+      times[timelines.size()] = time;
       timelines.add(timeline);
+    } else {
+      times[index] = Math.max(times[index], time);
     }
-    times[timelines.indexOf(timeline)] = time;
   }
 
   /** Whether there are so few that each question is a search of its own. */
@@ -84,7 +87,10 @@ public final class Starts {
   /** As {@link Cone#reaches}. */
   public boolean follow(Timeline timeline, long end) {
     for (int i = 0; i < timelines.size(); i++) {
-      if (times[i] > end && handoffs.follows(timelines.get(i), times[i], timeline, end)) {
+      // One event can end a term and start another.
+      if (timelines.get(i) == timeline
+          ? times[i] >= end
+          : times[i] > end && handoffs.follows(timelines.get(i), times[i], timeline, end)) {
         return true;
       }
     }

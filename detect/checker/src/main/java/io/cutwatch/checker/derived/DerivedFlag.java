@@ -6,8 +6,8 @@ import io.cutwatch.watch.Term;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A flag that no history has, but that follows from a process's gauges. Its name defines it. */
-public sealed interface DerivedFlag permits LocalTest, PairedGauge {
+/** A flag that no history has, but that follows from a process's records. Its name defines it. */
+public sealed interface DerivedFlag permits LocalTest, OnceFlag, PairedGauge {
   /** Starts the names. No name in a history has a lone surrogate. */
   String MARK = "\ud801";
 
@@ -24,11 +24,16 @@ public sealed interface DerivedFlag permits LocalTest, PairedGauge {
     return name.startsWith(MARK);
   }
 
-  /** For a derived flag, the name of the gauge whose keys it has. Any other keeps its own. */
+  /**
+   * For a derived flag, the name of the gauge or flag whose keys it has. Any other keeps its own.
+   */
   static String shownName(String name) {
     DerivedFlag derived = named(name);
     if (derived instanceof LocalTest test) {
       return test.subject().flag();
+    }
+    if (derived instanceof OnceFlag once) {
+      return once.source();
     }
     return derived instanceof PairedGauge side ? side.gauge() : name;
   }
@@ -42,6 +47,7 @@ public sealed interface DerivedFlag permits LocalTest, PairedGauge {
     return switch (name.charAt(1)) {
       case PairedGauge.LEFT, PairedGauge.RIGHT, PairedGauge.MIRROR ->
           new PairedGauge(name.charAt(1), rest);
+      case OnceFlag.KIND -> new OnceFlag(rest);
       default -> new LocalTest(ConditionParser.parse(rest).terms().get(0));
     };
   }

@@ -15,12 +15,19 @@ public final class FlagsOnly {
    * compare the values of two processes.
    */
   public static Condition derived(Condition condition) {
-    return rewrite(condition, FlagsOnly::derive);
+    Condition compared = rewrite(condition, FlagsOnly::derive);
+    return compared.hasOnce()
+        ? compared.withTerms(compared.terms().stream().map(FlagsOnly::deriveOnce).toList())
+        : compared;
+  }
+
+  private static Term deriveOnce(Term term) {
+    return term.once() ? as(term.negated(), new OnceFlag(term.flag()).name(), term) : term;
   }
 
   /**
    * In terms of the histories' flags, which say only whether a gauge has a value. It tells which
-   * changes and processes the condition is about, and nothing of its matches.
+   * changes and processes the condition is about, and nothing of its matches. ONCE stays.
    */
   public static Condition recorded(Condition condition) {
     return rewrite(

@@ -1,2 +1,2 @@
-/** Turns the comparisons of gauges in a watch into flags, for the matchers and the bases alike. */
+/** Turns ONCE and the comparisons of gauges into flags, for the matchers and the bases alike. */
 package io.cutwatch.checker.derived;

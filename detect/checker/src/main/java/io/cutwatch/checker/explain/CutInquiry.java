@@ -140,7 +140,7 @@ public final class CutInquiry extends Inquiry {
       this.entry = entry;
       this.timeline = timeline;
       holdEnd = HoldEnd.of(entry, timeline);
-      if (condition == null || entry.hold() != null) {
+      if (condition == null || !entry.showsLocalPart()) {
         part = Part.UNKNOWN;
       } else if (entry.process().equals(timeline.process())) {
         part = Part.of(condition, detection, timeline.process(), run.roster());
@@ -158,7 +158,7 @@ public final class CutInquiry extends Inquiry {
     }
 
     boolean advance() {
-      if (!entry.open() || (part.terms().isEmpty() && holdEnd == null)) {
+      if (!entry.open() || (part.terms().isEmpty() && holdEnd == null && !isNotOnce())) {
         return add(entry, entry.open() ? KeptInterval.OPEN : timeline.timeAfter(entry.until() - 1));
       }
       effort().spend(8L * EVENTS_PER_TURN);
@@ -210,7 +210,15 @@ public final class CutInquiry extends Inquiry {
       return namesakeRaise == null ? NamesakeRaise.NONE : namesakeRaise.micros();
     }
 
+    private boolean isNotOnce() {
+      return entry.once() != null && !entry.neverEnds();
+    }
+
     private boolean isEndedBy(EventCursor event) {
+      CutEntry.Once once = entry.once();
+      if (once != null) {
+        return event.opensGap() || (event.raises() && events.flagOf(event).equals(once.flag()));
+      }
       return part.isEndedBy(event, run.flagNames()) || (holdEnd != null && holdEnd.isAt(event));
     }
 
@@ -220,7 +228,7 @@ public final class CutInquiry extends Inquiry {
 
     private boolean hasOnlyNotUnder(Predicate<Condition> kind) {
       return condition != null
-          && entry.hold() == null
+          && entry.showsLocalPart()
           && kind.test(condition)
           && part.terms().stream().allMatch(Term::negated);
     }
@@ -245,7 +253,8 @@ public final class CutInquiry extends Inquiry {
       Long known = entry.endMicros();
       long wall = Math.min(endWall, raisedMicros());
       long latest = known != null && (open || exited) ? Math.max(known, wall) : wall;
-      return with(entry, until, entry.clock(), open, exited, Events.micros(latest));
+      return with(
+          entry, until, entry.clock(), open, exited && entry.once() == null, Events.micros(latest));
     }
 
     private boolean add(CutEntry latest, long end) {
@@ -254,15 +263,16 @@ public final class CutInquiry extends Inquiry {
       if (beganAtDeath()) {
         // As a next event would, it follows all that the process sent and received.
         time = timeline.timeAfter(entry.from());
-        start = new Event(time, entry.from(), Event.WENT_DOWN, entry.startMicros(), null);
+        start = Events.death(time, entry.from(), entry.startMicros());
       }
       CutEntry.Hold hold = entry.hold();
+      String own = hold == null ? String.valueOf(entry.once()) : hold.flag();
       var holding =
           new KeptInterval(
               timeline,
-              hold == null
+              entry.showsLocalPart()
                   ? part.spelled()
-                  : List.of(hold.flag() + "@" + Names.spell(timeline.process())),
+                  : List.of(own + "@" + Names.spell(timeline.process())),
               time,
               end);
       members.add(new Member(latest, holding, start));
@@ -298,7 +308,8 @@ public final class CutInquiry extends Inquiry {
         entry.note(),
         entry.unstamped(),
         entry.values(),
-        entry.hold());
+        entry.hold(),
+        entry.once());
   }
 
   private void plan() {

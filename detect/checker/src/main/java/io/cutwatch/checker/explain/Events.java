@@ -5,7 +5,7 @@ import io.cutwatch.checker.index.FlagNames;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.history.HistoryFormat;
 import io.cutwatch.model.Excerpt.Event;
-import io.cutwatch.watch.Names;
+import io.cutwatch.watch.FlagName;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -51,8 +51,19 @@ final class Events {
 
   /** The death before a restart, in that event's place. */
   static Event deathBefore(Timeline timeline, long restart) {
-    Long lastAlive = micros(timeline.lastAliveBefore(restart));
-    return new Event(restart, timeline.positionAt(restart), Event.WENT_DOWN, lastAlive, null);
+    return death(restart, timeline.positionAt(restart), micros(timeline.lastAliveBefore(restart)));
+  }
+
+  static Event death(long time, long position, @Nullable Long micros) {
+    return new Event(time, position, Event.WENT_DOWN, micros, null);
+  }
+
+  /** The flag or gauge that an event changes, as a watch spells it. */
+  String flagOf(EventCursor change) {
+    return new FlagName(
+            HistoryFormat.shownName(flags.name(change.flag())),
+            FlagNames.isKeyed(change.flag()) ? change.key().text() : null)
+        .toString();
   }
 
   /** Those from one position to another, both included. */
@@ -86,11 +97,7 @@ final class Events {
       return "got a message without its stamp";
     }
     String name = flags.name(event.flag());
-    String changed =
-        Names.spell(HistoryFormat.shownName(name))
-            + (FlagNames.isKeyed(event.flag())
-                ? "[" + Names.spellKey(event.key().text()) + "]"
-                : "");
+    String changed = flagOf(event);
     if (event.hasValue() && !HistoryFormat.isGaugeFlag(name)) {
       return (event.value() > 0 ? "began another hold of " : "ended one hold of ") + changed;
     }

@@ -44,7 +44,7 @@ record Part(List<Term> terms, List<Term> unsure) {
     var name = new Name(process);
     List<Term> terms =
         condition.terms().stream()
-            .filter(term -> !term.countsHolds())
+            .filter(term -> !term.countsHolds() && !term.once())
             .flatMap(
                 term ->
                     term.comparesProcesses() ? valuesOf(term, detection, process) : Stream.of(term))

@@ -36,7 +36,10 @@ sealed interface Role {
       if (watch.origin().condition().hasCycle()) {
         return new CycleMatcher(watch, pattern);
       }
-      return pattern.variables().isEmpty() && !pattern.hasQuotas() && !pattern.hasGauges()
+      return pattern.variables().isEmpty()
+              && !pattern.hasQuotas()
+              && !pattern.hasGauges()
+              && !pattern.hasOnce()
           ? new FixedMatcher(watch, pattern)
           : new VariableMatcher(watch, pattern);
     }

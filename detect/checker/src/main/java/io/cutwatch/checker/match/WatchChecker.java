@@ -366,8 +366,8 @@ public final class WatchChecker {
         || context.gaps().stream().anyMatch(Gap::hasADoubt);
   }
 
-  public boolean findsOutages() {
-    return matchers.condition.findsOutages();
+  public boolean countsDowntime() {
+    return matchers.condition.countsDowntime();
   }
 
   public void save(Saver out) {

@@ -11,7 +11,7 @@ import java.util.List;
 final class Facts {
   private Facts() {}
 
-  /** As in the recipes, these probes neither make nor accept a stamp. */
+  /** These probes neither make nor accept a stamp. */
   private static List<Node> silentProbes(Service service) {
     return service.start("facts", service.size.processes());
   }

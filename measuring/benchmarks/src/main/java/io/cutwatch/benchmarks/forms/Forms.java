@@ -135,6 +135,39 @@ final class Forms {
           new Form("atomic", "committed[$t]@$a AND aborted[$t]@$b", Facts::commits),
           new Form("quorum", "committed[$t]@$a AND AT MOST 1 prepared[$t]@app-*", Facts::commits),
           new Form("unprepared", "committed[$t]@$a AND ALL NOT prepared[$t]@app-*", Facts::commits),
+          new Form("unpaid", "shipping[$o]@$a AND NOT ONCE paid[$o]@billing", Jobs::orders),
+          new Form(
+              "stuck",
+              "ONCE started[$j]@$a AND NOT ONCE finished[$j]@$a FOR 5m",
+              s -> Jobs.jobs(s, false)),
+          new Form(
+              "stuck-anywhere",
+              "ONCE started[$j]@$a AND ALL NOT ONCE finished[$j]@app-* FOR 5m",
+              s -> Jobs.jobs(s, true)),
+          new Form(
+              "stale-read",
+              "serving[$k,$x]@$a AND ONCE acked[$k,$y]@$b AND $x < $y WITHIN 0ms",
+              Jobs::reads),
+          new Form(
+              "once-voted",
+              "ONCE voted[$t,$x]@$p AND ONCE voted[$t,$y]@$p AND $x != $y",
+              Jobs::ballots),
+          new Form(
+              "once-diverged",
+              "ONCE committed[$i,$x]@$a AND ONCE committed[$i,$y]@$b AND $x != $y",
+              Facts::log),
+          new Form(
+              "once-fencing",
+              "ONCE accepted[$k,$x,$i]@$a AND ONCE accepted[$k,$y,$j]@$b AND $x < $y AND $i > $j",
+              Facts::fencedStores),
+          new Form(
+              "once-one-store",
+              "writing[$k,$x]@store AND ONCE writing[$k,$y]@store AND $x < $y",
+              Facts::oneStore),
+          new Form(
+              "once-quorum",
+              "committed[$t]@$a AND AT MOST 1 ONCE prepared[$t]@app-*",
+              Facts::commits),
           new Form("backed-up", "ALL depth@app-* > 100 FOR 10s", Meters::queues),
           new Form("some-backed-up", "AT LEAST 10 depth@app-* > 100 FOR 10s", Meters::queues),
           new Form("over-quota", "used[$t]@$p > quota[$t]@$p", Meters::quotas),

@@ -137,8 +137,9 @@ final class Durations {
         return all;
       }
     }
-    if (all.stream().allMatch(Durations::mayPass)
-        && parts.stream().allMatch(outages::holdsWhileDown)) {
+    if (limits.hasFor()
+        && all.stream().allMatch(Durations::mayPass)
+        && parts.stream().allMatch(head -> head.once() != null || outages.holdsWhileDown(head))) {
       leaveOutBlackout(all);
     }
     return all;
@@ -168,7 +169,7 @@ final class Durations {
   Lasted judge(Intervals head) {
     Lasted lasted = startedInTime(head);
     Long since = limits.sinceMicros();
-    if (since != null) {
+    if (since != null && !head.isEndless()) {
       Moment armed = onNodesClock(since);
       lasted = lasted.and(lastsUntil(head, armed, null));
       if (head.isOpen() && outages.outlastsItsLife(head)) {
@@ -182,6 +183,9 @@ final class Durations {
     LatestStart latest = limits.hasSlack() ? startToReach(head) : null;
     if (latest != null && (limits.hasFor() || !latest.isOpening())) {
       lasted = lasted.and(lastsUntil(head, latest.plus(-limits.slackMicros()), null));
+    }
+    if (head.once() != null) {
+      return lasted.and(hasNoUnknownNamesake(head, start.plus(0)));
     }
     return limits.whileAlive() && !start.isOpening() ? lasted.and(livesUntilStart(head)) : lasted;
   }
@@ -214,18 +218,22 @@ final class Durations {
   }
 
   private Lasted lastsUntil(Intervals head, Moment needed, @Nullable Gap otherDeath) {
-    Stretch stretch = stretchOf(head);
-    if (!outages.holdsWhileDown(head)) {
-      return reaches(stretch, needed, otherDeath);
-    }
     Lasted lasted =
-        outages.outlastsItsLife(head)
+        outages.outlastsItsLife(head) || head.isEndless()
             ? isReachedAt(head.timeline(), Outages.ownEndOf(head), needed, otherDeath)
-            : reaches(stretch, needed, otherDeath);
+            : reaches(stretchOf(head), needed, otherDeath);
+    if (!outages.holdsWhileDown(head)) {
+      return mayPass(lasted) ? lasted.and(hasNoUnknownNamesake(head, needed)) : lasted;
+    }
     if (!lasted.equals(Lasted.NO)) {
       lasted = lasted.and(lastsAmongNamesakes(head, needed, otherDeath));
     }
     return mayPass(lasted) ? lasted.and(outages.isNameKnownUntil(head, needed)) : lasted;
+  }
+
+  /** NOT ONCE has a head for each process of the name, so none may be missing by this moment. */
+  private Lasted hasNoUnknownNamesake(Intervals head, Moment needed) {
+    return head.isNotOnce() ? outages.areAllLivesKnownBy(head.timeline(), needed) : Lasted.YES;
   }
 
   private static boolean mayPass(Lasted lasted) {

@@ -53,8 +53,7 @@ public final class HistoryChoices {
     flagCount = run.flagNames().declarations();
     factsVersion = run.facts().version();
     List<Term> terms = FlagsOnly.recorded(condition).terms();
-    List<String> names =
-        terms.stream().flatMap(t -> run.namedBy(t.process()).stream()).distinct().sorted().toList();
+    List<String> names = namedBy(terms);
     List<String> undeclared =
         terms.stream()
             .filter(term -> !run.flagNames().isDeclared(term.flag(), term.key() != null))
@@ -92,8 +91,17 @@ public final class HistoryChoices {
       waitingFor = "the roster";
     } else {
       waitingFor = "";
-      combine(names, terms.stream().anyMatch(Term::counts));
+      List<Term> cast = terms.stream().filter(term -> !term.once()).toList();
+      combine(condition.hasOnce() ? namedBy(cast) : names, cast.stream().anyMatch(Term::counts));
     }
+  }
+
+  private List<String> namedBy(List<Term> terms) {
+    return terms.stream()
+        .flatMap(t -> run.namedBy(t.process()).stream())
+        .distinct()
+        .sorted()
+        .toList();
   }
 
   private String describeUndeclared(Term term) {
@@ -130,7 +138,9 @@ public final class HistoryChoices {
 
   private void combine(List<String> names, boolean counts) {
     long count = countCasts(run, names);
-    if (count > MAX_CASTS && condition.terms().stream().anyMatch(Term::comparesProcesses)) {
+    boolean needsCasts =
+        condition.hasOnce() || condition.terms().stream().anyMatch(Term::comparesProcesses);
+    if (count > MAX_CASTS && needsCasts) {
       gaps.add(WatchContext.UNREPORTED_NAMESAKES);
     } else if (counts || count > MAX_CASTS) {
       casts.add(List.of());

@@ -75,6 +75,16 @@ public interface Intervals {
     return null;
   }
 
+  /** Null unless it is the one interval of a term with ONCE, which is in no local part. */
+  default CutEntry.@Nullable Once once() {
+    return null;
+  }
+
+  /** Whether it is that of a term with NOT ONCE. */
+  default boolean isNotOnce() {
+    return once() != null && !isEndless();
+  }
+
   /** Tells apart the holds that one process has at once. It is 0 for a local part. */
   default int lane() {
     return 0;

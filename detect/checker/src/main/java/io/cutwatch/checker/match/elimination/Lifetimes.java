@@ -22,7 +22,7 @@ public final class Lifetimes implements Hazard {
   public List<Obstacle> examine(Heads heads) {
     List<? extends Intervals> parts = heads.parts();
     List<Lasted> all =
-        watch.usesWallClock()
+        watch.usesWallClock() || parts.stream().anyMatch(Intervals::isNotOnce)
             ? new Durations(watch, parts).judgeAll()
             : parts.stream().map(any -> Lasted.YES).toList();
     if (!all.contains(Lasted.NO)) {

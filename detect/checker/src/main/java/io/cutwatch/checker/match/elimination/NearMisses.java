@@ -3,18 +3,19 @@ package io.cutwatch.checker.match.elimination;
 import static io.cutwatch.history.HistoryFormat.NO_WALL;
 
 import io.cutwatch.checker.index.Timeline;
-import io.cutwatch.checker.match.pattern.Literal;
 import java.util.Comparator;
 import java.util.List;
 
 /** Judges the intervals that a watch's matchers kept, as the wall clock kept them apart. */
 public final class NearMisses {
   private final WallLimits limits;
+  private final Outages outages;
 
   /** It is in no snapshot, so a checker that resumes shows only later ones. */
   private List<KeptInterval> lastTakeover = List.of();
 
-  NearMisses(WallLimits limits) {
+  NearMisses(WallLimits limits, Outages outages) {
+    this.outages = outages;
     this.limits = limits;
   }
 
@@ -29,8 +30,8 @@ public final class NearMisses {
         .ifPresent(successor -> lastTakeover = List.of(kept(dead), kept(successor)));
   }
 
-  private static KeptInterval kept(Intervals head) {
-    return KeptInterval.ofHead(head, Literal.spell(head.literals()));
+  private KeptInterval kept(Intervals head) {
+    return KeptInterval.ofHead(head, outages);
   }
 
   /** Groups of intervals, each of one instance, in the order in which to look for a near miss. */
@@ -42,8 +43,8 @@ public final class NearMisses {
     return kept.stream()
         .filter(held -> held.end() > limits.origin().floor(held.timeline()))
         // A restart ends such an interval, but is no reason why the watch has not held.
-        .filter(held -> !(isOutage(held) && isRestart(held.timeline(), held.end())))
-        .map(held -> isOutage(held) ? fromItsFall(held) : held)
+        .filter(held -> !(held.holdsWhileDown() && isRestart(held.timeline(), held.end())))
+        .map(held -> held.holdsWhileDown() ? fromItsFall(held) : held)
         .toList();
   }
 
@@ -51,17 +52,14 @@ public final class NearMisses {
   private static KeptInterval fromItsFall(KeptInterval held) {
     Timeline process = held.timeline();
     return isRestart(process, held.start())
-        ? new KeptInterval(process, held.terms(), held.lastFall(), held.end())
+        ? new KeptInterval(
+            process, held.terms(), held.lastFall(), held.end(), false, true, held.lastFall())
         : held;
   }
 
   /** Whether the interval is an outage that began with the death before its starting event. */
   public boolean beganAtDeath(KeptInterval held) {
-    return isOutage(held) && isRestart(held.timeline(), held.start());
-  }
-
-  private boolean isOutage(KeptInterval held) {
-    return limits.findsOutages() && held.terms().stream().allMatch(term -> term.startsWith("NOT "));
+    return held.holdsWhileDown() && isRestart(held.timeline(), held.start());
   }
 
   private static boolean isRestart(Timeline process, long time) {

@@ -57,7 +57,7 @@ public final class Outages {
   }
 
   public boolean holdsWhileDown(Intervals head) {
-    return holdsWhileDown(head.literals());
+    return head.once() == null && holdsWhileDown(head.literals());
   }
 
   /** For a part that does not hold after all events up to this time: whether a death starts it. */
@@ -80,7 +80,7 @@ public final class Outages {
   /** Whether the head holds on after the end of its process's life. */
   public boolean outlastsItsLife(Intervals head) {
     Timeline process = head.timeline();
-    return holdsWhileDown(head)
+    return (holdsWhileDown(head) || head.once() != null)
         && (head.isOpen()
             ? head.isSearchedWhole() && process.hasEnded()
             : process.breaks().isRestart(head.end()));
@@ -177,14 +177,28 @@ public final class Outages {
     Lasted known = namesakes.areKnownUntil(head, since, needed, ownEndOf(head));
     long until = Math.min(ownEndOf(head), needed.latestOn(process));
     if (!process.isScripted()) {
-      known =
-          known.and(
-              lives.mayBeLostBetween(process.process(), since, until)
-                  ? Lasted.unknown(WallGaps.ofLostLife(process))
-                  : lives.areKnownOnLostHosts(process, until));
+      known = known.and(hasLostNoLife(process, since, until));
     }
+    return known.and(hasEveryLife(process, until));
+  }
+
+  /** Whether the index has every life that the process's name has had by this moment. */
+  Lasted areAllLivesKnownBy(Timeline process, Moment needed) {
+    long until = process.isScripted() ? Clocks.FOREVER : needed.latestOn(process);
+    Lasted known = hasLostNoLife(process, Long.MIN_VALUE, until);
+    return (known.gap() == null ? known : Lasted.unknown(WallGaps.ofLostNamesake(process)))
+        .and(hasEveryLife(process, until));
+  }
+
+  private Lasted hasLostNoLife(Timeline process, long since, long until) {
+    return lives.mayBeLostBetween(process.process(), since, until)
+        ? Lasted.unknown(WallGaps.ofLostLife(process))
+        : lives.areKnownOnLostHosts(process, until);
+  }
+
+  private Lasted hasEveryLife(Timeline process, long until) {
     Timeline late = run.hasLostAHost() ? unheardBy(process, until) : lives.unheardRaisesBy(until);
-    return late == null ? known : known.and(Lasted.awaiting(late));
+    return late == null ? Lasted.YES : Lasted.awaiting(late);
   }
 
   /** The wall time of the event that ends it, even if its process was down before that. */
@@ -252,7 +266,7 @@ public final class Outages {
   /** A gap for each process that turned out to have lived in a blackout, once that was trimmed. */
   List<Gap> trimmedBlackouts() {
     Origin origin = limits.origin();
-    if (!limits.findsOutages() || origin.base().isEmpty()) {
+    if (!origin.condition().countsDowntime() || origin.base().isEmpty()) {
       return List.of();
     }
     List<Lived> known = new ArrayList<>();

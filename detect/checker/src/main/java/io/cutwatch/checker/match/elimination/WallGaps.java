@@ -22,6 +22,8 @@ public final class WallGaps {
   private static final int MAX_GAPS_NAMED = 64;
   static final long NO_TIME = Long.MIN_VALUE;
   private static final String DIED_UNSEEN = "it died unseen, and a match depends on when";
+  private static final String LOST_NAMESAKE =
+      "NOT ONCE depends on whether it lived in history that is lost";
   private static final String LOST_LIFE =
       "an outage depends on whether it lived in history that is lost";
 
@@ -50,6 +52,11 @@ public final class WallGaps {
 
   static boolean isOne(Gap gap) {
     return gap.blamesClocks() || gap.reason().equals(DIED_UNSEEN) || gap.reason().equals(LOST_LIFE);
+  }
+
+  static Gap ofLostNamesake(Timeline process) {
+    return new Gap(
+        process.process(), LOST_NAMESAKE, true, HistoryIds.format(process.history()), null, null);
   }
 
   static Gap ofLostLife(Timeline process) {

@@ -32,6 +32,10 @@ public final class WallLimits {
   private final boolean whileAlive;
   private final boolean findsOutages;
   private final boolean seesGaugesDie;
+
+  /** Some flags outlast their processes, so only a decision can go by the end of a life. */
+  private final boolean hasOnce;
+
   private final @Nullable Long sinceMicros;
   private final Origin origin;
 
@@ -47,6 +51,7 @@ public final class WallLimits {
     whileAlive = condition.whileAlive();
     findsOutages = condition.findsOutages();
     seesGaugesDie = condition.seesGaugesDie();
+    hasOnce = condition.hasOnce();
     this.sinceMicros = sinceMicros;
     this.origin = origin;
   }
@@ -166,6 +171,9 @@ public final class WallLimits {
   /** As {@link #excludesEnd} for this one head, which WHILE ALIVE can rule out too. */
   boolean excludesClosed(Intervals head, long startWall) {
     Timeline timeline = head.timeline();
+    if (head.once() != null) {
+      return excludesEnd(timeline, head.end(), startWall);
+    }
     return excludesEnd(timeline, head.end(), startWall)
         || (diedIn(timeline, head.end()) && isBefore(timeline.endsBy(head.end()), startWall, 0))
         || isBefore(deadBy(timeline, head.end() - 1), startWall, 0);
@@ -242,7 +250,8 @@ public final class WallLimits {
   public long deadline(Timeline timeline, long end, long through, boolean wholePart) {
     boolean open = end == Span.OPEN;
     if ((!any() && !whileAlive)
-        || (open && (findsOutages || !timeline.hasEnded() || through != timeline.known()))) {
+        || (open
+            && (findsOutages || hasOnce || !timeline.hasEnded() || through != timeline.known()))) {
       return UNLIMITED;
     }
     long aliveWall = open ? timeline.lifeAfter(through).deadByMicros() : endsBy(timeline, end);
@@ -272,6 +281,7 @@ public final class WallLimits {
   public long deadlineOfLife(Timeline timeline, long time) {
     boolean mayBeOver =
         setDeadlines()
+            && !hasOnce
             && (timeline.hasEnded() || timeline.breaks().nextSplit(time) != Breaks.NEVER);
     Life life = mayBeOver ? timeline.lifeAfter(time) : null;
     if (life == null || !life.isOver()) {

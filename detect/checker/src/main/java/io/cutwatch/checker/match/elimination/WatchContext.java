@@ -17,6 +17,7 @@ import io.cutwatch.checker.scratch.HashIndex;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
 import io.cutwatch.checker.scratch.Scratch;
+import io.cutwatch.history.HistoryFormat;
 import io.cutwatch.model.Clocks;
 import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.Detection;
@@ -80,7 +81,7 @@ public final class WatchContext {
     scouted = new HashIndex(shard.scratch());
     wallGaps = new WallGaps(run);
     outages = new Outages(shard, limits);
-    nearMisses = new NearMisses(limits);
+    nearMisses = new NearMisses(limits, outages);
     doubtGaps = new DoubtGaps(this);
     caveats = new CaveatCheck(run, origin().condition(), limits.any());
     skipped = origin().hadSkipped();
@@ -197,6 +198,9 @@ public final class WatchContext {
    * a restart carries on began with the death before it.
    */
   long armedWallOf(Intervals part) {
+    if (part.isNotOnce()) {
+      return HistoryFormat.NO_WALL; // It held before its process opened.
+    }
     if (!part.findHead()) {
       return outages.leastArmedWall(part.timeline(), part.through());
     }

@@ -54,13 +54,19 @@ public final class Families {
 
   /** Only if all that read the flag's tracks ask for them by key. */
   private boolean mayDefer(int flag, KeyIndex index) {
-    return !pattern.hasQuotas()
+    return (!pattern.hasQuotas() || pattern.hasOnce())
         && !index.comparesHoldersOf(flag)
         && tables.stream().filter(table -> table.flag() == flag).count() == 1
         && pattern
             .allAtoms()
             .filter(atom -> atom.flag() == flag)
-            .allMatch(atom -> !atom.negated() && pattern.hasFamilies(atom));
+            .allMatch(
+                atom -> !atom.negated() && !pattern.isLoose(atom) && pattern.hasFamilies(atom));
+  }
+
+  @Nullable Timeline onlyOneNamed(String name) {
+    List<Timeline> named = watch.run().named(name);
+    return named.size() == 1 ? named.get(0) : null;
   }
 
   /** Null unless the key has so many. Any key can be one part. */

@@ -42,11 +42,13 @@ final class FamilyTable {
   private final Prefetch expected;
   private final int tokenPlace;
   private final boolean tokenIsOrdered;
+  private final boolean isOnce;
 
   FamilyTable(WatchContext watch, KeyIndex index, Constraints constraints, Lookup lookup) {
     this.watch = watch;
     this.index = index;
     this.lookup = lookup;
+    isOnce = lookup.atom().isOnce();
     Scratch scratch = watch.shard().scratch();
     expected = new Prefetch(scratch);
     spaces = new SemiSpaces(scratch);
@@ -159,7 +161,7 @@ final class FamilyTable {
   /** As {@link Entries#end}, but it knows of restarts and gaps. */
   long endOf(long entry) {
     long end = entries.end(entry);
-    long cleared = end == OPEN ? index.clearings().firstAfter(entries.start(entry)) : 0;
+    long cleared = end == OPEN && !isOnce ? index.clearings().firstAfter(entries.start(entry)) : 0;
     if (cleared == 0) {
       return end;
     }

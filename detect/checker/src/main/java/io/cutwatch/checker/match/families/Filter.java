@@ -8,6 +8,7 @@ import io.cutwatch.checker.match.pattern.Constraints;
 import io.cutwatch.checker.match.pattern.Inequality;
 import io.cutwatch.checker.match.pattern.Lookup;
 import io.cutwatch.checker.match.pattern.Pattern;
+import io.cutwatch.checker.match.pattern.Proxies;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -37,8 +38,10 @@ abstract class Filter {
         filters.add(new ByDifference(table.entries, place, constraints.different(variable)));
       }
     }
-    if (!lookup.fixesProcess() && !pattern.isLoose(lookup.atom())) {
-      filters.add(new ByProcess(table.entries, pattern.variables().size()));
+    if (!lookup.fixesProcess()
+        && !pattern.isLoose(lookup.atom())
+        && !pattern.proxies().isProxy(lookup.atom().processVariable())) {
+      filters.add(new ByProcess(table.entries, pattern));
     }
     return filters.toArray(Filter[]::new);
   }
@@ -160,10 +163,12 @@ abstract class Filter {
   /** Different variables bind different processes. */
   private static final class ByProcess extends ByTaken {
     private final int variables;
+    private final Proxies proxies;
 
-    ByProcess(Entries entries, int variables) {
+    ByProcess(Entries entries, Pattern pattern) {
       super(entries, BY_PROCESS);
-      this.variables = variables;
+      variables = pattern.variables().size();
+      proxies = pattern.proxies();
     }
 
     @Override
@@ -171,7 +176,7 @@ abstract class Filter {
       taken = NOTHING;
       long latest = measure(newest);
       for (int variable = 0; variable < variables && taken != latest; variable++) {
-        Timeline process = known.process(variable);
+        Timeline process = proxies.isProxy(variable) ? null : known.process(variable);
         taken = process == null ? taken : process.number();
       }
     }

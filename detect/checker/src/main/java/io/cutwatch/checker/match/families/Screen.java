@@ -9,6 +9,7 @@ import io.cutwatch.checker.match.pattern.KeyShape;
 import io.cutwatch.checker.match.pattern.KeyShape.Fit;
 import io.cutwatch.checker.match.pattern.Lookup;
 import io.cutwatch.checker.match.pattern.Pattern;
+import io.cutwatch.checker.match.pattern.Proxies;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -86,6 +87,19 @@ public final class Screen implements Known {
 
   @Override
   public @Nullable Timeline process(int variable) {
-    return variable == trigger.processVariable() ? process : null;
+    if (variable == trigger.processVariable()) {
+      return process;
+    }
+    Proxies proxies = pattern.proxies();
+    if (process == null || !proxies.isTied(variable)) {
+      return null;
+    }
+    String name = proxies.nameOf(variable);
+    boolean isTriggers =
+        !pattern.isLoose(trigger)
+            && proxies.namerOf(variable) == proxies.namerOf(trigger.processVariable());
+    return name != null || isTriggers
+        ? families.onlyOneNamed(name == null ? process.process() : name)
+        : null;
   }
 }

@@ -1,6 +1,7 @@
 package io.cutwatch.checker.match.fixed;
 
 import io.cutwatch.checker.match.elimination.KeptInterval;
+import io.cutwatch.checker.match.elimination.Outages;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
 import java.util.ArrayList;
@@ -33,17 +34,23 @@ public final class DroppedIntervals {
     turn = part;
   }
 
-  List<KeptInterval> of(int index, StreamedIntervals part) {
+  List<KeptInterval> of(int index, StreamedIntervals part, Outages outages) {
     List<KeptInterval> kept = new ArrayList<>();
     for (int at : new int[] {WORDS * index + FIRST, WORDS * index + LAST}) {
       if (times[at + 1] > 0) {
         kept.add(
             new KeptInterval(
-                part.timeline(), part.terms(), times[at], times[at + 1], false, times[at + 2]));
+                part.timeline(),
+                part.terms(),
+                times[at],
+                times[at + 1],
+                false,
+                outages.holdsWhileDown(part),
+                times[at + 2]));
       }
     }
     if (part.hasHead() && !part.startsAtDeath()) {
-      kept.add(KeptInterval.ofHead(part, part.terms()));
+      kept.add(KeptInterval.ofHead(part, outages));
     }
     return kept;
   }

@@ -298,7 +298,7 @@ public final class FixedMatcher implements Matcher {
   public List<KeptInterval> recentIntervals() {
     List<KeptInterval> recent = new ArrayList<>();
     for (int i = 0; i < parts.size(); i++) {
-      recent.addAll(drops.of(i, parts.get(i)));
+      recent.addAll(drops.of(i, parts.get(i), watch.outages()));
     }
     return recent;
   }

@@ -388,7 +388,7 @@ public final class KeyIndex {
     return limits;
   }
 
-  Outages outages() {
+  public Outages outages() {
     return outages;
   }
 

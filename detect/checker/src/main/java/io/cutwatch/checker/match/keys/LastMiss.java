@@ -117,7 +117,7 @@ public final class LastMiss {
       for (int left = INTERVALS_PER_PART;
           left > 0 && intervals.findHead() && !intervals.startsAtDeath();
           left--) {
-        found.add(KeptInterval.ofHead(intervals, Literal.spell(part)));
+        found.add(KeptInterval.ofHead(intervals, index.outages()));
         if (intervals.isOpen()) {
           break;
         }

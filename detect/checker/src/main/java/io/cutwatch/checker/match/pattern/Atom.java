@@ -1,5 +1,6 @@
 package io.cutwatch.checker.match.pattern;
 
+import io.cutwatch.checker.derived.OnceFlag;
 import io.cutwatch.checker.index.Timeline;
 import org.jspecify.annotations.Nullable;
 
@@ -25,4 +26,8 @@ public record Atom(
 
   /** The flag of an added atom that holds on every process, from its start. */
   public static final int EXISTS = -1;
+
+  public boolean isOnce() {
+    return OnceFlag.isNamed(flagName);
+  }
 }

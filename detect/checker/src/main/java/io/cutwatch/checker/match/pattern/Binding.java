@@ -97,14 +97,29 @@ public final class Binding {
     if (processes[variable] != null) {
       return processes[variable] == process;
     }
-    for (Timeline taken : processes) {
-      if (taken == process) {
+    Proxies proxies = pattern.proxies();
+    boolean isProxy = proxies.isProxy(variable);
+    for (int other = 0; !isProxy && other < processes.length; other++) {
+      if (processes[other] == process && !proxies.isProxy(other)) {
         return false;
       }
     }
     processes[variable] = process;
     trail[trailSize++] = ~variable;
-    return bindText(variable, process.process());
+    return bindText(variable, process.process()) && (!isProxy || bindName(variable, process));
+  }
+
+  private boolean bindName(int proxy, Timeline process) {
+    String name = pattern.proxies().nameOf(proxy);
+    return name == null
+        ? bindText(pattern.proxies().namerOf(proxy), process.process())
+        : name.equals(process.process());
+  }
+
+  /** The name that a process variable's process must have, if that is known. */
+  public @Nullable String nameOf(int variable) {
+    int namer = pattern.proxies().namerOf(variable);
+    return namer == NO_VARIABLE ? pattern.proxies().nameOf(variable) : texts[namer];
   }
 
   /** Gives a value to each of the role's variables. False if they do not fit; then undo. */

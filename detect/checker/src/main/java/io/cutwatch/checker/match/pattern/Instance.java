@@ -109,20 +109,22 @@ public final class Instance {
 
   /** Whether it stands for many combinations of namesakes, each of which is due a detection. */
   public boolean mergesNamesakes() {
-    return !quotas.isEmpty() && quotas.stream().noneMatch(Quota::counts);
+    return !quotas.isEmpty()
+        && quotas.stream().noneMatch(quota -> quota.counts() || quota.isOnce());
   }
 
   public List<Quota> quotas() {
     return quotas;
   }
 
-  /** The local parts, in an order that does not depend on which binding gave the instance. */
+  /** The local parts, in an order that does not depend on the binding. ONCE is in none. */
   public List<List<Literal>> parts() {
     return partsOf(literals);
   }
 
   public static List<List<Literal>> partsOf(List<Literal> literals) {
     List<Literal> sorted = new ArrayList<>(new LinkedHashSet<>(literals));
+    sorted.removeIf(Literal::isOnce);
     sorted.sort(Comparator.comparingInt(literal -> literal.process().number()));
     List<List<Literal>> parts = new ArrayList<>();
     List<Literal> part = List.of();

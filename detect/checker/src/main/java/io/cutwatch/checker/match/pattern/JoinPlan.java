@@ -191,6 +191,9 @@ public final class JoinPlan {
   }
 
   private boolean areTwins(Atom one, Atom other) {
+    if (one.isOnce() || other.isOnce()) {
+      return false; // What never ends takes no turns.
+    }
     if (pattern.isLoose(one) || pattern.isLoose(other)) {
       return one.term() == other.term() && pattern.count(one) > 1;
     }
@@ -250,7 +253,7 @@ public final class JoinPlan {
     }
     int processes = atom.flag() == Atom.EXISTS ? 4 : 1;
     return (hasFreeKey(atom, bound) ? keyChoice(atom, bound) : 0)
-        + (isFree(atom.processVariable(), bound) ? processes : 0);
+        + (isFree(pattern.namerOf(atom), bound) ? processes : 0);
   }
 
   private static boolean isFree(int variable, BitSet bound) {
@@ -272,8 +275,8 @@ public final class JoinPlan {
 
   private void bind(Atom atom, BitSet bound) {
     bound.or(keyVariables(atom));
-    if (atom.processVariable() != NO_VARIABLE) {
-      bound.set(atom.processVariable());
+    if (pattern.namerOf(atom) != NO_VARIABLE) {
+      bound.set(pattern.namerOf(atom));
     }
   }
 }

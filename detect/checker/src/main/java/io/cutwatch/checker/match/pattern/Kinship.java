@@ -33,6 +33,7 @@ public record Kinship(List<Term> terms, Set<Condition.Difference> differences, b
     if (terms.size() > MAX_TERMS
         || condition.findsOutages()
         || condition.hasGauges()
+        || condition.hasOnce()
         || condition.looksIntoKeys()
         || terms.stream().anyMatch(t -> t.process() instanceof Glob || t.counts())
         || terms.stream()

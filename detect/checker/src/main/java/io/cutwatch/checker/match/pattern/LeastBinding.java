@@ -84,13 +84,16 @@ public final class LeastBinding {
     Binding least = Objects.requireNonNullElse(find(pattern, instance, spelling, others), known);
     Map<String, String> values = new LinkedHashMap<>();
     Map<String, String> namesakes = new LinkedHashMap<>();
-    for (String variable : pattern.variables()) {
-      Timeline process = pattern.isProcess(values.size()) ? least.process(values.size()) : null;
+    for (int number = 0; number < pattern.variables().size(); number++) {
+      if (pattern.proxies().isProxy(number)) {
+        continue;
+      }
+      String variable = pattern.variables().get(number);
+      Timeline process = pattern.isProcess(number) ? least.process(number) : null;
       String label = process == null ? null : labelIfNeeded(process, instance);
       boolean isKey = pattern.isKey(variable);
       values.put(
-          variable,
-          label != null && !isKey ? label : Objects.requireNonNull(least.text(values.size())));
+          variable, label != null && !isKey ? label : Objects.requireNonNull(least.text(number)));
       if (label != null && isKey) {
         namesakes.put(Detection.WHICH_NAMESAKE + "$" + variable, label);
       }

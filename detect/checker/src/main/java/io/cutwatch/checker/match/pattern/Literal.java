@@ -1,6 +1,7 @@
 package io.cutwatch.checker.match.pattern;
 
 import io.cutwatch.checker.derived.DerivedFlag;
+import io.cutwatch.checker.derived.OnceFlag;
 import io.cutwatch.checker.derived.PairedGauge;
 import io.cutwatch.checker.index.FlagNames;
 import io.cutwatch.checker.index.Hashes;
@@ -33,6 +34,10 @@ public record Literal(Timeline process, boolean negated, int flag, String flagNa
   @Override
   public int hashCode() {
     return 31 * (31 * process.number() + flag) + key.hashCode();
+  }
+
+  public boolean isOnce() {
+    return OnceFlag.isNamed(flagName);
   }
 
   /** The same term on another process. */

@@ -23,7 +23,9 @@ public record Lookup(Atom atom, KeyShape shape, int fixedPlaces, boolean fixesPr
       if (pattern.hasFamilies(atom) && (pattern.keyVariablesOf(atom) & ~bound) != 0) {
         KeyShape shape = pattern.shapeOf(atom);
         boolean fixesProcess =
-            atom.process() != null || (pattern.processVariableOf(atom) & processes) != 0;
+            atom.process() != null
+                || (pattern.processVariableOf(atom) & processes) != 0
+                || pattern.isNamedBy(bound, atom);
         lookups.add(new Lookup(atom, shape, shape.placesFixedBy(bound), fixesProcess));
       }
       bound |= pattern.variablesOf(atom);

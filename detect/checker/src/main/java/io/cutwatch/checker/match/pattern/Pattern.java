@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.cutwatch.checker.derived.DerivedFlag;
 import io.cutwatch.checker.derived.FlagsOnly;
+import io.cutwatch.checker.derived.OnceFlag;
 import io.cutwatch.checker.derived.PairedGauge;
 import io.cutwatch.checker.index.FlagNames;
 import io.cutwatch.checker.index.Interest;
@@ -49,27 +50,27 @@ public final class Pattern {
   private final FlagNames flags;
   private final @Nullable Atom anyStart;
   private final Pattern recorded;
+  private final Proxies proxies;
+  private final boolean hasGauges;
+  private final boolean hasOnce;
   private final @Nullable Term pairedTerm;
 
   /** An empty cast leaves every name open. */
   public Pattern(Condition given, Map<String, Timeline> cast, FlagNames flags) {
-    condition = FlagsOnly.derived(given);
-    recorded = given.hasGauges() ? new Pattern(FlagsOnly.recorded(given), cast, flags) : this;
+    proxies = new Proxies(FlagsOnly.derived(given));
+    condition = proxies.condition();
+    hasGauges = given.hasGauges();
+    hasOnce = given.hasOnce();
+    recorded = hasGauges || hasOnce ? recordedOf(given, cast, flags) : this;
     pairedTerm = given.terms().stream().filter(Term::comparesProcesses).findAny().orElse(null);
     this.flags = flags;
     List<Term> terms = condition.terms();
-    variables =
-        terms.stream()
-            .flatMap(term -> Stream.concat(term.keyVariables().stream(), Stream.of(term.process())))
-            .filter(operand -> operand instanceof Variable)
-            .map(operand -> ((Variable) operand).name())
-            .distinct()
-            .toList();
+    variables = proxies.variables();
     dividedKeys =
         terms.stream().map(Term::key).filter(KeyParts.class::isInstance).distinct().toList();
     dividedShapes = dividedKeys.stream().map(key -> new KeyShape(key, variables)).toList();
     constraints = new Constraints(condition, variables);
-    symmetry = new Symmetry(condition, variables, constraints);
+    symmetry = new Symmetry(condition, variables, constraints, proxies);
     for (int i = 0; i < terms.size(); i++) {
       expand(i, terms.get(i), cast, flags);
     }
@@ -81,6 +82,9 @@ public final class Pattern {
       if (isProcess(i) && triggers.stream().noneMatch(atom -> atom.processVariable() == variable)) {
         triggers.add(exists(terms.size() + i, i));
       }
+    }
+    if (hasOnce && triggers.isEmpty()) {
+      triggers.add(exists(terms.size(), loosen(Glob.ANY, 1)));
     }
     if (hasGauges() && triggers.isEmpty() && !hasQuotas()) {
       // The only instance must be proposed once, and then waits for falls.
@@ -98,6 +102,15 @@ public final class Pattern {
     anyStart = sweepsStarts() ? exists(terms.size() + variables.size(), loosen(Glob.ANY, 1)) : null;
   }
 
+  /** No cast settles which processes meet a term with ONCE. */
+  private static Pattern recordedOf(Condition given, Map<String, Timeline> cast, FlagNames flags) {
+    Condition recorded = FlagsOnly.recorded(given);
+    return new Pattern(
+        recorded.withTerms(recorded.terms().stream().map(term -> term.withOnce(false)).toList()),
+        given.hasOnce() ? Map.of() : cast,
+        flags);
+  }
+
   private static Atom exists(int term, int variable) {
     return new Atom(term, false, Atom.EXISTS, "", "", NO_VARIABLE, null, variable);
   }
@@ -112,13 +125,14 @@ public final class Pattern {
 
   private void expand(int index, Term term, Map<String, Timeline> cast, FlagNames flags) {
     Operand operand = term.process();
+    boolean once = OnceFlag.isNamed(term.flag());
     if (operand instanceof Variable) {
       atoms.add(atom(index, flags, null, number(operand)));
     } else if (operand instanceof AtLeast some) {
-      looseAtoms.add(atom(index, flags, null, loosen(some.glob(), some.count())));
+      looseAtoms.add(atom(index, flags, null, loosen(some.glob(), once ? 1 : some.count())));
     } else if (operand instanceof AllBut most) {
       looseAtoms.add(atom(index, flags, null, loosen(most.glob(), 1)));
-    } else if (cast.isEmpty()) {
+    } else if (cast.isEmpty() || once) {
       Glob glob = operand instanceof Name name ? new Glob(List.of(name.text())) : (Glob) operand;
       looseAtoms.add(atom(index, flags, null, loosen(glob, 1)));
     } else {
@@ -164,12 +178,22 @@ public final class Pattern {
 
   /** In the restarts and gaps of its processes. */
   public Interest interestInSplits() {
-    return new Interest(FlagNames.NONE, Interests.processesOf(condition, condition.terms()), null);
+    Condition own = recorded.condition;
+    return new Interest(FlagNames.NONE, Interests.processesOf(own, own.terms()), null);
   }
 
   /** If so, its atoms have {@link DerivedFlag}s in place of the comparisons. */
   public boolean hasGauges() {
-    return recorded != this;
+    return hasGauges;
+  }
+
+  /** If so, its loose atoms all have ONCE, and a join leaves their processes to the decider. */
+  public boolean hasOnce() {
+    return hasOnce;
+  }
+
+  public Proxies proxies() {
+    return proxies;
   }
 
   /** As {@link FlagsOnly#recorded}. */
@@ -189,7 +213,7 @@ public final class Pattern {
 
   /** Whether no match need be the earliest, so that every start must propose its instances. */
   public boolean sweepsStarts() {
-    return hasQuotas() || pairedTerm != null;
+    return (hasQuotas() && !hasOnce) || pairedTerm != null;
   }
 
   public Constraints constraints() {
@@ -206,7 +230,19 @@ public final class Pattern {
 
   /** The watch's own variables that the atom has, as bits. */
   public long variablesOf(Atom atom) {
-    return keyVariablesOf(atom) | processVariableOf(atom);
+    return keyVariablesOf(atom) | processVariableOf(atom) | Symmetry.bit(namerOf(atom));
+  }
+
+  /** The variable whose text is the name of the atom's process, if there is one. */
+  int namerOf(Atom atom) {
+    return isLoose(atom) ? NO_VARIABLE : proxies.namerOf(atom.processVariable());
+  }
+
+  /** Whether it is a proxy, or has one, and these variables, as bits, give its name. */
+  boolean isNamedBy(long bound, Atom atom) {
+    return !isLoose(atom)
+        && proxies.isTied(atom.processVariable())
+        && (Symmetry.bit(namerOf(atom)) & ~bound) == 0;
   }
 
   long keyVariablesOf(Atom atom) {

@@ -1,5 +1,6 @@
 package io.cutwatch.checker.match.pattern;
 
+import io.cutwatch.checker.derived.OnceFlag;
 import io.cutwatch.checker.index.Hashes;
 import io.cutwatch.watch.AllBut;
 import io.cutwatch.watch.AtLeast;
@@ -15,6 +16,10 @@ public record Quota(Operand processes, FlagValue value) {
   /** As {@link Term#counts}. */
   boolean counts() {
     return processes instanceof AtLeast || processes instanceof AllBut;
+  }
+
+  boolean isOnce() {
+    return OnceFlag.isNamed(value.flagName());
   }
 
   /** Whether it names the literal's process, and asks the same of it. */

@@ -38,14 +38,15 @@ public final class Symmetry {
   private final Set<Term> terms;
   private final List<List<Role>> classes = new ArrayList<>();
 
-  Symmetry(Condition condition, List<String> variables, Constraints constraints) {
+  Symmetry(Condition condition, List<String> variables, Constraints constraints, Proxies proxies) {
     this.variables = variables;
     this.constraints = constraints;
     terms =
         condition.terms().stream()
             .filter(term -> !term.keyVariables().isEmpty() || term.process() instanceof Variable)
             .collect(Collectors.toSet());
-    List<Role> roles = roles(condition);
+    List<Role> roles =
+        roles(condition).stream().filter(role -> !proxies.isTied(role.process)).toList();
     long taken = 0;
     for (Role first : roles) {
       List<Role> peers = new ArrayList<>(List.of(first));

@@ -87,7 +87,7 @@ public final class CaveatCheck {
   /** A match stands if it would with the interval ending at the marker's rise. */
   private boolean mayHaveFallenIn(Detection found, Term term) {
     int marker = marker(Caveats.mayBeFalse(term.flag()));
-    if (marker == FlagNames.NONE || term.isTwice()) {
+    if (marker == FlagNames.NONE || term.isTwice() || term.once()) {
       return false;
     }
     for (CutEntry entry : found.cut()) {

@@ -67,13 +67,14 @@ record CutMember(
               Map.of(),
               false,
               head.isOpen(),
-              !head.isEndless() && hadExited(head),
+              !head.isEndless() && head.once() == null && hadExited(head),
               Gaps.wall(head.isEndless() ? head.startWall() : outages.startMicros(head)),
               head.isEndless() ? null : Gaps.wall(endWall(head, heads, shard, outages)),
               hasStartingEvent(head) ? timeline.noteAt(head.start()) : null,
               timeline.unstamped(),
               head.values(),
-              head.hold());
+              head.hold(),
+              head.once());
       members.add(
           new CutMember(
               timeline,

@@ -58,6 +58,7 @@ public final class Notes {
         note,
         entry.unstamped(),
         entry.values(),
-        entry.hold());
+        entry.hold(),
+        entry.once());
   }
 }

@@ -62,6 +62,10 @@ public final class Tally {
       held += term.negated() ? process.breaks().freshStarts() : 0;
       raisedTwice += process.raisedTwice(name);
     }
+    if (term.once() && term.negated()) {
+      // It holds from each process's start, and never again.
+      return new TermCount(spelled(), processes().size(), false, suggestion, raisedTwice);
+    }
     boolean isBound = blind && (term.selectsKeys() || run.base().generation() > 0);
     return new TermCount(spelled(), held, isBound, suggestion, raisedTwice);
   }

@@ -154,7 +154,7 @@ public final class Forgettable {
       return;
     }
     Condition condition = FlagsOnly.recorded(watch.condition());
-    if (condition.findsOutages()) {
+    if (condition.countsDowntime()) {
       keepThoseThatLivedAlone();
     }
     Participants participants = watch.participants();

@@ -82,6 +82,7 @@ public final class Latecomers {
   private static boolean isPlainPair(Condition condition) {
     return condition.terms().size() == 2
         && !condition.hasGauges()
+        && !condition.hasOnce()
         && condition.slackMicros() == null
         && !condition.whileAlive()
         && condition.terms().stream()

@@ -138,7 +138,7 @@ public final class Origin {
         condition.wallKeyword() != null
             && (condition.hasGauges()
                 || condition.terms().stream()
-                    .anyMatch(term -> term.negated() && term.key() != null));
+                    .anyMatch(term -> term.negated() && !term.once() && term.key() != null));
     // A forgotten namesake may have had the flag.
     matters |= condition.findsOutages() && base.generation() > 0;
     return matters ? coverage.blindMicros() : null;
@@ -215,9 +215,10 @@ public final class Origin {
 
   /** Trimmed history in which the watch may have a match that it never reported. */
   public List<Gap> gaps() {
-    // A hold that never ends is not too old for any arming.
-    boolean lacksHolds = isBlind() && condition.terms().stream().anyMatch(Term::isTwice);
-    return missed().filter(gap -> lacksHolds || gap.concerns(arming.spec())).toList();
+    // What never ends is not too old for any arming.
+    boolean lacksRises =
+        isBlind() && (condition.hasOnce() || condition.terms().stream().anyMatch(Term::isTwice));
+    return missed().filter(gap -> lacksRises || gap.concerns(arming.spec())).toList();
   }
 
   /** What {@link #since} passes over belongs to the gap of the history that was trimmed. */
@@ -254,6 +255,11 @@ public final class Origin {
     return coverage.blindMicros() != null;
   }
 
+  /** Whether a first rise of this flag may have been trimmed before the watch was added. */
+  public boolean mayLackFirstRise(Timeline process, Term term) {
+    return isBlind() && base.mayLackRecords(process.history(), term);
+  }
+
   private static Set<GroundTerm> ground(List<Literal> part) {
     return part.stream()
         .map(t -> new GroundTerm(t.negated(), t.flagName(), FlagNames.isKeyed(t.flag()), t.key()))
@@ -266,7 +272,8 @@ public final class Origin {
       return Intervals.UNNUMBERED;
     }
     long number = head.number();
-    boolean fromFloor = head.isNumberedFromFloor() && number != Intervals.UNNUMBERED;
+    boolean fromFloor =
+        head.once() == null && head.isNumberedFromFloor() && number != Intervals.UNNUMBERED;
     return fromFloor ? number + startedInTrimmed(head.literals()) : number;
   }
 
@@ -295,7 +302,7 @@ public final class Origin {
     }
     List<CutEntry> cut = new ArrayList<>();
     for (CutEntry entry : found.cut()) {
-      if (entry.hold() != null) {
+      if (!entry.showsLocalPart()) {
         cut.add(
             adjuster.amend(
                 entry,
@@ -383,7 +390,7 @@ public final class Origin {
    */
   private Map<Long, Long> vouched(TrimBounds bounds) {
     Map<Long, Long> vouched = strangers.vouched(bounds);
-    if (condition.findsOutages()) {
+    if (condition.countsDowntime()) {
       run.opened().stream()
           .filter(process -> !participants.includes(process))
           .forEach(

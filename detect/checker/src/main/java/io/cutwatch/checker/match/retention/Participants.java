@@ -2,6 +2,7 @@ package io.cutwatch.checker.match.retention;
 
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
+import io.cutwatch.model.Clocks.Distance;
 import io.cutwatch.watch.Condition;
 import io.cutwatch.watch.Glob;
 import io.cutwatch.watch.Term;
@@ -55,12 +56,16 @@ public final class Participants {
 
   /**
    * Whether each instance is about a single process, so that no other can matter to it. A lone
-   * TWICE needs no history for others either, and CYCLE looks out for late arcs itself.
+   * TWICE needs no history for others either, nor does ONCE if no term can end, and CYCLE looks out
+   * for late arcs itself.
    */
   boolean isSolo() {
     if (condition.hasCycle()
         || (condition.terms().size() == 1 && condition.terms().get(0).isTwice())) {
       return true;
+    }
+    if (condition.hasOnce()) {
+      return condition.terms().stream().allMatch(term -> term.once() && !term.negated());
     }
     return named.stream().map(Term::process).distinct().count() + variable.size() == 1
         && condition.terms().stream().noneMatch(t -> t.process() instanceof Glob || t.counts());
@@ -124,7 +129,20 @@ public final class Participants {
 
   /** Whether the process has a part that holds with no flag raised. */
   boolean holdsUnraised(Timeline process) {
-    return of(process).stream().anyMatch(part -> part.stream().allMatch(Term::negated));
+    return of(process).stream().anyMatch(Participants::holdsUnraised);
+  }
+
+  private static boolean holdsUnraised(List<Term> part) {
+    List<Term> plain = part.stream().filter(term -> !term.once()).toList();
+    return !plain.isEmpty() && plain.stream().allMatch(Term::negated);
+  }
+
+  /** Whether only NOT ONCE can end, and FOR rules out all that ends by this time for a start. */
+  boolean isTooEarly(long endMicros, long startMicros) {
+    Long lasting = condition.forMicros();
+    return lasting != null
+        && condition.terms().stream().allMatch(Term::once)
+        && endMicros < run.clocks().earliest(startMicros, lasting, Distance.APART);
   }
 
   /** The flags that the process's parts need raised. */
@@ -147,8 +165,8 @@ public final class Participants {
       if (!condition.applies(part.get(0), process.process())) {
         continue;
       }
-      List<Term> raised = part.stream().filter(term -> !term.negated()).toList();
-      if (raised.isEmpty()
+      List<Term> raised = part.stream().filter(term -> !term.negated() || term.once()).toList();
+      if (holdsUnraised(part)
           || raised.stream()
               .anyMatch(t -> process.declares(run.flagNames().find(t.flag(), false)))) {
         parts.add(part);

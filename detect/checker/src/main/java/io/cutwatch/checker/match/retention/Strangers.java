@@ -200,7 +200,10 @@ final class Strangers {
       suspect.lookedThrough = process.known();
       return;
     }
-    Answer follows = certain.size() < MAX_GAPS ? followers.follows(process, start) : Answer.NO;
+    Answer follows = Answer.YES;
+    if (!participants.isTooEarly(base.latestWall(), process.wallAt(start))) {
+      follows = certain.size() < MAX_GAPS ? followers.follows(process, start) : Answer.NO;
+    }
     cleared.set(process.number(), follows == Answer.YES);
     reported.set(process.number(), follows != Answer.YES);
     undecided |= follows == Answer.LATE;

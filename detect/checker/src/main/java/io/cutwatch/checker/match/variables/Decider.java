@@ -14,6 +14,8 @@ import io.cutwatch.checker.match.keys.KeyIndex;
 import io.cutwatch.checker.match.keys.Newcomer;
 import io.cutwatch.checker.match.keys.TrackedIntervals;
 import io.cutwatch.checker.match.keys.TrackedIntervals.Lack;
+import io.cutwatch.checker.match.once.OnceCut;
+import io.cutwatch.checker.match.once.OnceTerms;
 import io.cutwatch.checker.match.pattern.Binding;
 import io.cutwatch.checker.match.pattern.Instance;
 import io.cutwatch.checker.match.pattern.LeastBinding;
@@ -41,6 +43,7 @@ final class Decider extends QueuedDecisions {
   private final ToLongFunction<Timeline> indexedThrough;
   private final Elimination elimination;
   private final @Nullable Owners owners;
+  private final @Nullable OnceTerms once;
 
   /** A wide cut's proof that the end of a turn has left unfinished, and its pending instance. */
   private @Nullable Finding unfinished;
@@ -56,12 +59,14 @@ final class Decider extends QueuedDecisions {
       Pattern pattern,
       KeyIndex index,
       ToLongFunction<Timeline> indexedThrough,
-      Outset outset) {
+      Outset outset,
+      @Nullable OnceTerms once) {
     super(watch, shard, pattern, outset);
+    this.once = once;
     this.index = index;
     this.indexedThrough = indexedThrough;
     elimination = new Elimination(watch);
-    owners = Owners.of(watch, pattern, index, pendingInstances, retries);
+    owners = once != null ? null : Owners.of(watch, pattern, index, pendingInstances, retries);
   }
 
   @Override
@@ -90,7 +95,7 @@ final class Decider extends QueuedDecisions {
     }
     long pendingInstance = inFull(pendingInstances.find(idOf(instance, binding)), instance);
     List<TrackedIntervals> parts = partsOf(instance);
-    long[] scouted = outset.isOfAScout() ? outset.placesOf(parts) : null;
+    long[] scouted = outset.isOfAScout() ? scoutedPlaces(parts) : null;
     for (int i = 0; i < parts.size(); i++) {
       long from = scouted != null ? scouted[i] : parts.get(i).lastExcluded(index.newcomer());
       boolean pending = pendingInstances.isPending(pendingInstance);
@@ -101,6 +106,13 @@ final class Decider extends QueuedDecisions {
     retries.renew(pendingInstance);
     decide(instance, binding, pendingInstance, parts);
     return false;
+  }
+
+  /** The outset knows nothing of the starts of terms with ONCE. */
+  private long[] scoutedPlaces(List<TrackedIntervals> parts) {
+    return once == null
+        ? outset.placesOf(parts)
+        : parts.stream().mapToLong(part -> watch.origin().floor(part.timeline())).toArray();
   }
 
   private Instance idOf(Instance instance, Binding binding) {
@@ -192,11 +204,12 @@ final class Decider extends QueuedDecisions {
 
   private void keepHeads(long pendingInstance, TrimBounds bounds) {
     if (owners == null || !owners.isOwned(pendingInstance)) {
-      Instance instance = new Instance(pattern, pendingInstances.binding(pendingInstance));
-      List<TrackedIntervals> parts = resume(instance, pendingInstance);
+      Binding binding = pendingInstances.binding(pendingInstance);
+      List<TrackedIntervals> parts = resume(new Instance(pattern, binding), pendingInstance);
+      List<? extends Intervals> heads = once == null ? parts : once.cutOf(binding, parts).toKeep();
       Timeline awaited = elimination.awaited();
-      if (!elimination.isUnprovable(parts)) {
-        bounds.keepHeads(parts, Intervals::findHead, watch, awaited);
+      if (!heads.isEmpty() && !elimination.isUnprovable(heads)) {
+        bounds.keepHeads(heads, Intervals::findHead, watch, awaited);
       }
     }
   }
@@ -231,7 +244,12 @@ final class Decider extends QueuedDecisions {
     takeUnfinished(known);
     Finding begun = null;
     parts.forEach(part -> part.paceBy(effort));
-    Outcome outcome = watch.hasRoom() ? elimination.decide(parts) : Outcome.INTERRUPTED;
+    OnceCut cut = once == null ? null : once.cutOf(binding, parts);
+    Outcome outcome = Outcome.INTERRUPTED;
+    if (watch.hasRoom()) {
+      outcome = cut == null ? elimination.decide(parts) : cut.decide(elimination);
+    }
+    List<? extends Intervals> heads = cut == null ? parts : cut.heads();
     boolean takenOver = outcome == Outcome.UNDECIDED && elimination.diedTooSoon() != null;
     if ((outcome == Outcome.STARVED || takenOver) && parts.size() > 1) {
       index.lastMiss().starved(instance.literals(), index.newcomer().start());
@@ -239,19 +257,20 @@ final class Decider extends QueuedDecisions {
     boolean leftToWatch =
         outcome == Outcome.UNDECIDED && outset.leavesToWatch(elimination.awaited());
     // Another cast of the watch can give the same instance.
-    if (awaitsRise(outcome, instance, parts)
+    if (awaitsRise(outcome, parts)
+        || (cut != null && cut.needsARise())
         || (leftToWatch && known == NULL)
         || watch.isDetected(instance)
-        || watch.endedBefore(parts)) {
+        || (!heads.isEmpty() && watch.endedBefore(heads))) {
       pendingInstances.close(known);
       return;
     }
-    if (outcome == Outcome.MATCHED && !watch.shouldAwaitEnds(parts)) {
+    if (outcome == Outcome.MATCHED && !watch.shouldAwaitEnds(heads)) {
       if (watch.needsNoProof(instance)) {
         pendingInstances.close(known);
         return;
       }
-      Finding found = watch.find(instance, parts);
+      Finding found = watch.find(instance, heads);
       if (found == null) {
         outcome = Outcome.INTERRUPTED;
       } else {
@@ -281,7 +300,9 @@ final class Decider extends QueuedDecisions {
     }
     if (outcome == Outcome.INTERRUPTED) {
       retries.makeReady(pendingInstance);
-    } else if (elimination.starved() instanceof TrackedIntervals part && part.lack() == Lack.FALL) {
+    } else if (outcome == Outcome.STARVED
+        && elimination.starved() instanceof TrackedIntervals part
+        && part.lack() == Lack.FALL) {
       if (owners == null || !owners.takeBack(pendingInstance, binding, part.blockingTrack())) {
         retries.hang(pendingInstance, part.blockingTrack());
       }
@@ -292,12 +313,10 @@ final class Decider extends QueuedDecisions {
   }
 
   /** A rise proposes the instance again, so it need not be kept. */
-  private boolean awaitsRise(Outcome outcome, Instance instance, List<TrackedIntervals> parts) {
+  private boolean awaitsRise(Outcome outcome, List<TrackedIntervals> parts) {
     if (outcome == Outcome.UNDECIDED) {
       Intervals dead = elimination.diedTooSoon();
-      return dead != null
-          && instance.literals().stream()
-              .anyMatch(term -> term.process() == dead.timeline() && !term.negated());
+      return dead != null && dead.literals().stream().anyMatch(term -> !term.negated());
     }
     return outcome == Outcome.STARVED
         && parts.stream().anyMatch(part -> !part.findHead() && part.lack() == Lack.RISE);

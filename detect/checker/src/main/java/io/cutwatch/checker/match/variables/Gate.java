@@ -43,7 +43,7 @@ final class Gate {
 
   /** The atoms of each gate that the pattern should have. */
   static List<List<Atom>> atomsFor(Pattern pattern) {
-    if (pattern.sweepsStarts()) {
+    if (pattern.sweepsStarts() || pattern.triggers().stream().anyMatch(pattern::isLoose)) {
       return List.of();
     }
     List<Long> sets = new ArrayList<>();

@@ -235,6 +235,9 @@ public final class Join {
       Atom atom = order[at];
       String key = binding.keyOf(atom);
       effort.spend(LOOKUP_EFFORT);
+      if (pattern.hasOnce() && chooseAmongNamesakes(at)) {
+        return;
+      }
       if (key == null && pattern.hasFamilies(atom)) {
         push(new FamilyChoice(context, binding, atom), at);
         return;
@@ -266,6 +269,20 @@ public final class Join {
     lastWasDone = proposals.take(binding);
     allDone &= lastWasDone;
     doneCount++;
+  }
+
+  /** Where a proxy gives the atom's name. Returns false if the search can go straight on. */
+  private boolean chooseAmongNamesakes(int at) {
+    int variable = order[at].processVariable();
+    boolean isFree =
+        !pattern.isLoose(order[at])
+            && pattern.proxies().isTied(variable)
+            && binding.process(variable) == null;
+    String name = isFree ? binding.nameOf(variable) : null;
+    if (name != null) {
+      push(new ProcessChoice(variable, run.named(name)), at);
+    }
+    return name != null;
   }
 
   private void chooseLoose(int at, @Nullable String key) {

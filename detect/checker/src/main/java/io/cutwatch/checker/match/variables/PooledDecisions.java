@@ -79,7 +79,8 @@ final class PooledDecisions implements Decisions {
             member.pattern,
             context.index(),
             context.indexedThrough(),
-            outset);
+            outset,
+            null);
     byQueues.put(decider.retries().address(), member);
     return decider;
   }

@@ -90,6 +90,10 @@ final class Proposer {
     gates.forEach(gate -> gate.join().forgetSettled());
   }
 
+  boolean wantsRises(int risen) {
+    return byRise.containsKey(risen);
+  }
+
   boolean wantsFalls(int fallen) {
     return !bySplit.isEmpty() && byFall.containsKey(fallen);
   }

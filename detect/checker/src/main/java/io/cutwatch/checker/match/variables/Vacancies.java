@@ -64,7 +64,10 @@ final class Vacancies {
       Atom atom = order[at];
       int variable = atom.processVariable();
       boolean free =
-          variable != NO_VARIABLE && !pattern.isLoose(atom) && binding.process(variable) == null;
+          variable != NO_VARIABLE
+              && !pattern.isLoose(atom)
+              && !pattern.proxies().isProxy(variable)
+              && binding.process(variable) == null;
       if (free
           && atom.flag() != Atom.EXISTS
           && binding.keyOf(atom) != null

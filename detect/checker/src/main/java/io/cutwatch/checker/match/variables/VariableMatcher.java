@@ -25,6 +25,7 @@ import io.cutwatch.checker.match.holds.Quorums;
 import io.cutwatch.checker.match.keys.Balance;
 import io.cutwatch.checker.match.keys.KeyIndex;
 import io.cutwatch.checker.match.keys.Tracks;
+import io.cutwatch.checker.match.once.OnceTerms;
 import io.cutwatch.checker.match.pattern.Atom;
 import io.cutwatch.checker.match.pattern.Binding;
 import io.cutwatch.checker.match.pattern.Instance;
@@ -79,6 +80,7 @@ public final class VariableMatcher implements Matcher {
   private final Families families;
   private final Screening screening;
   private final @Nullable Gauges gauges;
+  private final @Nullable OnceProposals once;
   private final LongConsumer fell;
   private final Decisions decider;
   private final @Nullable PooledDecisions pooled;
@@ -133,7 +135,7 @@ public final class VariableMatcher implements Matcher {
     effort = shard.effort();
     JoinPlan plan = new JoinPlan(pattern, pattern.hasHolds() ? List.of() : pattern.triggers());
     share = new Share(watch, pattern);
-    pattern.allAtoms().forEach(atom -> flags.set(atom.flag()));
+    pattern.allAtoms().filter(atom -> !atom.isOnce()).forEach(atom -> flags.set(atom.flag()));
     needsRoster =
         pattern.looseAtoms().stream()
             .map(a -> pattern.termOf(a).process())
@@ -147,6 +149,7 @@ public final class VariableMatcher implements Matcher {
 
     List<List<Atom>> gated = pattern.hasHolds() ? List.of() : Gate.atomsFor(pattern);
     pattern.allAtoms().filter(Atom::negated).forEach(atom -> negated.set(atom.flag()));
+    negated.and(flags);
     index = new KeyIndex(watch, plan, negated, !gated.isEmpty(), changes::through);
 
     var lookups = new Lookups(pattern, plan, gated);
@@ -158,7 +161,8 @@ public final class VariableMatcher implements Matcher {
     restarts = new Restarts(watch, pattern);
     pooled = members == null ? null : new PooledDecisions(context, members, outset);
     gauges = pattern.hasGauges() ? new Gauges(context, new DerivedChanges()) : null;
-    quorums = Quorums.of(context);
+    once = pattern.hasOnce() ? new OnceProposals(context, share, this::proposeNow) : null;
+    quorums = once == null ? Quorums.of(context) : List.of();
     holds = pattern.hasHolds() ? new HoldProposer(context, outset, quorums) : null;
     if (holds != null) {
       decider = holds.decider();
@@ -166,10 +170,11 @@ public final class VariableMatcher implements Matcher {
       decider = pooled;
     } else if (gauges != null && pattern.pairedTerm() != null) {
       decider = gauges.decider(context, outset);
-    } else if (pattern.hasQuotas()) {
+    } else if (pattern.sweepsStarts()) {
       decider = new QuotaDecider(context, outset, Map.of(), quorums);
     } else {
-      decider = new Decider(watch, shard, pattern, index, changes::through, outset);
+      OnceTerms terms = once == null ? null : once.terms;
+      decider = new Decider(watch, shard, pattern, index, changes::through, outset, terms);
     }
     fell = decider::fell;
     proposer = new Proposer(context, plan, gated, this::propose, holds);
@@ -198,7 +203,9 @@ public final class VariableMatcher implements Matcher {
       decidesFrom = many == 0 ? 0 : changes.passed() + many;
     }
     collectSome();
-    if (!takeChanges() || !takeSplits() || !takeDeaths()) {
+    boolean taken =
+        (once == null || once.takeDue()) && takeChanges() && takeSplits() && takeDeaths();
+    if (!taken || (once != null && !effort.exhausted() && !once.catchUp())) {
       return watch.hasRoom();
     }
     level = !effort.exhausted();
@@ -282,7 +289,8 @@ public final class VariableMatcher implements Matcher {
     return watch.hasEnded()
         && hasProposedAll()
         && run.opened().stream().allMatch(this::hasNothingForArming)
-        && decider.isIdle();
+        && decider.isIdle()
+        && (once == null || !once.hasPostponed());
   }
 
   private boolean hasNothingForArming(Timeline process) {
@@ -295,6 +303,7 @@ public final class VariableMatcher implements Matcher {
 
   private boolean hasProposedAll() {
     return proposer.isIdle()
+        && (once == null || !once.hasAnyDue())
         && processesSeen == run.opened().size()
         && untakenDeaths().isEmpty()
         && !(proposer.wantsSplits() && run.opened().stream().anyMatch(p -> nextSplit(p) > 0));
@@ -416,7 +425,8 @@ public final class VariableMatcher implements Matcher {
           return false;
         }
       } else if (changes.draw()) {
-        screening.prefetch(gauges == null ? changes.batch() : gauges.prefetch(changes.batch()));
+        List<Change> left = gauges == null ? changes.batch() : gauges.prefetch(changes.batch());
+        screening.prefetch(once == null ? left : once.prefetch(left));
         if (holds != null) {
           holds.prefetch(changes.batch());
         }
@@ -434,7 +444,8 @@ public final class VariableMatcher implements Matcher {
     if (gauges != null && gauges.take(change)) {
       return;
     }
-    if (holds != null && holds.take(change)) {
+    if ((holds != null && holds.take(change))
+        || (once != null && once.take(change, this::raise, proposer))) {
       return;
     }
     if (change.clearsFlags()) {
@@ -514,6 +525,10 @@ public final class VariableMatcher implements Matcher {
   }
 
   private boolean propose(Binding binding) {
+    return (once == null || once.mayMatchNow(binding)) && proposeNow(binding);
+  }
+
+  private boolean proposeNow(Binding binding) {
     if (quorums.stream().anyMatch(each -> each.stands(binding))
         || decider.proposeBriefly(binding)) {
       return false;
@@ -551,7 +566,11 @@ public final class VariableMatcher implements Matcher {
 
   @Override
   public boolean maySleep() {
-    return !collecting && changes.isDrained() && decider.retries().isEmpty() && hasProposedAll();
+    return !collecting
+        && changes.isDrained()
+        && decider.retries().isEmpty()
+        && hasProposedAll()
+        && (once == null || !once.hasPostponed());
   }
 
   @Override
@@ -616,6 +635,7 @@ public final class VariableMatcher implements Matcher {
       return searched(holds.lastMiss());
     }
     List<KeptInterval> values = gauges == null ? List.of() : searched(gauges.lastMiss());
+    values = values.isEmpty() && once != null ? once.terms.lastMiss(index) : values;
     return values.isEmpty() ? index.lastMiss().intervals(pattern, index, changes::through) : values;
   }
 
@@ -639,6 +659,9 @@ public final class VariableMatcher implements Matcher {
     if (gauges != null) {
       gauges.save(out);
     }
+    if (once != null) {
+      once.save(out);
+    }
     families.save(out);
     if (holds != null) {
       holds.save(out);
@@ -657,6 +680,9 @@ public final class VariableMatcher implements Matcher {
     index.load(in);
     if (gauges != null) {
       gauges.load(in);
+    }
+    if (once != null) {
+      once.load(in);
     }
     families.load(in);
     if (holds != null) {

@@ -1,0 +1,31 @@
+package io.cutwatch.checker.derived;
+
+import io.cutwatch.watch.Name;
+import io.cutwatch.watch.Term;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** It rises with a flag's first rise in a history, and nothing lowers it. */
+public record OnceFlag(String source) implements DerivedFlag {
+  static final char KIND = 'O';
+  private static final String PREFIX = MARK + KIND;
+
+  public static boolean isNamed(String flag) {
+    return flag.startsWith(PREFIX);
+  }
+
+  @Override
+  public String name() {
+    return PREFIX + source;
+  }
+
+  @Override
+  public List<String> sources() {
+    return List.of(source);
+  }
+
+  @Override
+  public Term term(boolean negated, @Nullable String key, Name process) {
+    return new Term(negated, source, key == null ? null : new Name(key), process).withOnce(true);
+  }
+}
