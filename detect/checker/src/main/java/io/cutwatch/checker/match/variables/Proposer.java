@@ -156,6 +156,14 @@ final class Proposer {
     return process == null && (holds == null || holds.isIdle());
   }
 
+  /** In plain words, if a new life has taken more than a turn to propose; or else empty. */
+  String waitingFor() {
+    Task task = tasks.peek();
+    return process != null && task != null && (task.kind == Kind.SPLIT || task.kind == Kind.OPENING)
+        ? "its look at every key, since " + process.process() + " started"
+        : "";
+  }
+
   /** Returns false if the effort, or the room for findings, ran out first. */
   boolean advance() {
     if (holds != null) {

@@ -626,7 +626,8 @@ public final class VariableMatcher implements Matcher {
 
   @Override
   public String waitingFor() {
-    return decider.waitingFor();
+    String costly = proposer.wantsSplits() ? proposer.waitingFor() : "";
+    return costly.isEmpty() ? decider.waitingFor() : costly;
   }
 
   @Override
