@@ -3,8 +3,8 @@ package io.cutwatch.checker.index;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import org.agrona.collections.IntArrayList;
 
 /** For each history, how far it has been read and how far the others have heard from it. */
@@ -23,7 +23,7 @@ public final class Frontier {
   /** The timelines that others have heard more from than has been read. */
   private final IntArrayList behind = new IntArrayList();
 
-  private final Set<Timeline> signallers = ConcurrentHashMap.newKeySet();
+  private final Set<Timeline> signallers = new HashSet<>();
 
   void add(int timeline) {
     if (timeline == known.length) {
@@ -45,7 +45,7 @@ public final class Frontier {
     direct[timeline.number()] = timeline.isDirect();
   }
 
-  void noteSignals(Timeline timeline) {
+  synchronized void noteSignals(Timeline timeline) {
     if (!timeline.signals().isEmpty()) {
       signallers.add(timeline);
     }
