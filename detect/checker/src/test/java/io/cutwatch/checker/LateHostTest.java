@@ -86,6 +86,21 @@ class LateHostTest {
         .isLessThanOrEqualTo(2 * workOf(process -> false, narrow));
   }
 
+  @Test
+  void hostsThatHaveLatelyPausedForAMomentAreWaitedForThatLong() {
+    var locks = new Locks(PAIR);
+    locks.play(10, process -> false);
+    locks.play(40, ONE_IN_THREE);
+    assertThat(locks.run.checker.hasLateHistory()).isTrue();
+
+    locks.play(60, process -> false);
+    locks.play(40, ONE_IN_THREE);
+    assertThat(locks.run.checker.hasLateHistory()).isFalse();
+
+    locks.play(20, ONE_IN_THREE);
+    assertThat(locks.run.checker.hasLateHistory()).isTrue();
+  }
+
   enum Upset {
     RESTORE(
         run ->

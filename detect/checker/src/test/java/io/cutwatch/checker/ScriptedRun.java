@@ -174,6 +174,12 @@ final class ScriptedRun implements Findings {
     checker.step(nowNanos);
   }
 
+  /** Lets this time go by, and takes one step. */
+  void step(long nanos) {
+    nowNanos += nanos;
+    checker.step(nowNanos);
+  }
+
   /** Lets this time go by, and steps until nothing is left to do at once. */
   void pass(long nanos) {
     nowNanos += nanos;

@@ -20,7 +20,8 @@ public final class Watermark {
   /** After this long, watches without variables stop waiting for a round. */
   private static final long OVERDUE_NANOS = 30_000_000;
 
-  // A history is late after the least, and twice the time that rounds have lately taken.
+  // A history is late after the least, and twice the time that rounds have lately taken, or the
+  // longest of the recent hitches.
   private static final long LEAST_PATIENCE_NANOS = 100_000_000;
   private static final long MOST_PATIENCE_NANOS = 400_000_000;
 
@@ -31,6 +32,7 @@ public final class Watermark {
   private final Rounds whole;
   private Rounds punctual;
 
+  private final Hitches hitches = new Hitches();
   private final BitSet late = new BitSet();
 
   /** Their other histories are late as soon as they are overdue. */
@@ -68,7 +70,12 @@ public final class Watermark {
     if (whole.ageNanos(nowNanos) == 0) {
       usualRoundNanos += (roundNanos - usualRoundNanos) / 32;
     }
-    patienceNanos = Math.min(MOST_PATIENCE_NANOS, LEAST_PATIENCE_NANOS + 2 * usualRoundNanos);
+    hitches.update(whole.ageNanos(nowNanos) == 0 && roundNanos < LEAST_PATIENCE_NANOS, nowNanos);
+    patienceNanos =
+        LEAST_PATIENCE_NANOS
+            + Math.max(
+                Math.min(MOST_PATIENCE_NANOS - LEAST_PATIENCE_NANOS, 2 * usualRoundNanos),
+                hitches.longestNanos());
     if (!late.isEmpty()) {
       reviewLate(nowNanos);
       punctual.update(backlog.inStep(), moreAtHand, nowNanos);
