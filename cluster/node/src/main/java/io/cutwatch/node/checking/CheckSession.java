@@ -15,6 +15,7 @@ import io.cutwatch.model.Share;
 import io.cutwatch.node.peers.Job;
 import io.cutwatch.node.waiting.UnavailableException;
 import java.io.IOException;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.HashSet;
@@ -28,6 +29,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One life of a checker: it is kept in step with the ledger, fed, and asked. For one thread. */
 final class CheckSession {
+  private static final long BURST_NANOS = Duration.ofMillis(1_500).toNanos();
+
   private final Job job;
   private final NodeContext context;
   private final Resumption resumption;
@@ -43,6 +46,7 @@ final class CheckSession {
   private boolean searching;
   private boolean rebased;
   private @Nullable Long outdatedNanos;
+  private long levelNanos;
 
   CheckSession(
       Job job,
@@ -59,6 +63,7 @@ final class CheckSession {
     this.resumption = resumption;
     this.checker = checker;
     this.outbox = outbox;
+    levelNanos = context.scheduler().nanoTime() - BURST_NANOS;
     turns = new ArmingTurns(checker, outbox);
     rollCaller = new RollCaller(context.ledger(), context.scheduler().nanoTime());
   }
@@ -116,9 +121,17 @@ final class CheckSession {
       rollCaller.callIfDue(run, checker::latestWallMicros, nowNanos);
     }
     boolean more = outbox.pump(context.scheduler().nanoTime());
-    more |= resumption.step(run, busy, nowNanos);
-    more |= questions.work(this);
+    levelNanos = checker.keepsUp() ? nowNanos : levelNanos;
+    if (!isInBurst(nowNanos)) {
+      more |= resumption.step(run, busy, nowNanos);
+      more |= questions.work(this);
+    }
     return turns.step(isFinished(), nowNanos) || more || busy;
+  }
+
+  /** Snapshots, surveys and questions wait for the end of a backlog, if that comes soon. */
+  boolean isInBurst(long nowNanos) {
+    return !checker.keepsUp() && nowNanos - levelNanos < BURST_NANOS;
   }
 
   /** The run has more histories, or the node more memory for watches. */
