@@ -72,11 +72,13 @@ public final class HealthRound {
         .count();
   }
 
-  /** Whether two of these nodes check the job, and are behind for no other reason than its work. */
-  boolean areRacersOverloaded(Job job, List<Address> nodes) {
+  /**
+   * How many of these nodes check the job, if all of those are behind for no other reason than its
+   * work. Otherwise 0.
+   */
+  int countOverloaded(Job job, List<Address> nodes) {
     Collection<NodeHealth.Checking> all = checkers(job, nodes).values();
-    return all.size() == JobPlacement.RACERS
-        && all.stream().allMatch(checking -> checking.behind() && checking.problem() == null);
+    return all.stream().allMatch(each -> each.behind() && each.problem() == null) ? all.size() : 0;
   }
 
   /** The most cores that one of these nodes has for the job. */

@@ -15,7 +15,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Ends each move once its heirs can take over, and calls it off if they do not gain on their donor
@@ -38,25 +37,11 @@ final class Moves {
   /** Each try costs the donor a snapshot, and the stores more readers. */
   private static final long BAN_NANOS = Duration.ofMinutes(10).toNanos();
 
-  /** For how long something has been true at every look. */
-  private static final class Spell {
-    private @Nullable Long sinceNanos;
-
-    /** Negative while it is false. */
-    long update(boolean holds, long nowNanos) {
-      long since = sinceNanos == null ? nowNanos : sinceNanos;
-      sinceNanos = holds ? Long.valueOf(since) : null;
-      return holds ? nowNanos - since : -1;
-    }
-  }
-
   /** {@code gapBytes} is how far the last heir was behind the donor as the period began. */
   private static final class Move {
     long periodNanos;
     long gapBytes = Long.MAX_VALUE;
     int badPeriods;
-    final Spell ready = new Spell();
-    final Spell donorLevel = new Spell();
 
     /** This node began it, for an overload. */
     boolean wasOverloaded;
@@ -66,6 +51,8 @@ final class Moves {
 
   private final Consumer<Command.OfSpread> submit;
   private final Map<Job, Move> moves = new HashMap<>();
+  private final Spells heirsReady = new Spells();
+  private final Spells donorsLevel = new Spells();
   private final Set<Job> splitForOverload = new HashSet<>();
   private final Map<Job, Long> calledOffNanos = new HashMap<>();
 
@@ -93,12 +80,12 @@ final class Moves {
               .mapToLong(Moves::leastLag)
               .reduce(0, Math::max);
       long gapBytes = heirsLag == Long.MAX_VALUE ? heirsLag : heirsLag - donorsLag;
-      boolean ready = move.ready.update(gapBytes <= 0, nowNanos) >= PROBATION_NANOS;
+      boolean ready = heirsReady.update(donor, gapBytes <= 0, nowNanos) >= PROBATION_NANOS;
       boolean recovered =
           move.wasOverloaded
               && likelyCheckers(donor, plan, round)
                   .anyMatch(c -> !c.behind() && c.problem() == null);
-      if (move.donorLevel.update(recovered, nowNanos) >= RECOVERED_NANOS) {
+      if (donorsLevel.update(donor, recovered, nowNanos) >= RECOVERED_NANOS) {
         LOG.log(Level.INFO, "The work on {0} keeps up again, and stays whole", donor.describe());
         submit.accept(new Command.CallOffSplit(run.name(), share));
       } else if (ready && !recovered) {
@@ -158,6 +145,8 @@ final class Moves {
   }
 
   void endRound(long nowNanos) {
+    heirsReady.endRound();
+    donorsLevel.endRound();
     moves.values().removeIf(move -> !move.seen);
     moves.values().forEach(move -> move.seen = false);
     calledOffNanos.values().removeIf(then -> nowNanos - then > BAN_NANOS);

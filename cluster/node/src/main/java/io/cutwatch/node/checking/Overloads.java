@@ -22,16 +22,16 @@ import java.util.stream.IntStream;
 final class Overloads {
   static final Comparator<Checking> BY_LAG = Comparator.comparingLong(c -> c.pace().lagBytes());
 
-  private static final long PERIOD_NANOS = Duration.ofSeconds(4).toNanos();
+  private static final long PERIOD_NANOS = Duration.ofSeconds(2).toNanos();
 
-  /** One may be a cold JVM, or a watch that was just added, and a burst may lie in two. */
+  /** A burst may lie in two. A split that a cold JVM sets off is called off again. */
   private static final int BAD_PERIODS = 3;
 
   /** Between bursts any backlog falls, so the lowest points of two such spans are compared too. */
-  private static final int PERIODS_PER_SPAN = 4;
+  private static final int PERIODS_PER_SPAN = 8;
 
   /** A backlog that falls by one part in so many in a period is gone within two minutes. */
-  private static final int RECOVERY_PERIODS = 30;
+  private static final int RECOVERY_PERIODS = 60;
 
   /** Below this, even two shares would be under a quarter faster, and each reads the whole run. */
   private static final int LEAST_MATCHING_PERCENT = 40;

@@ -7,7 +7,6 @@ import io.cutwatch.wire.Address;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -23,8 +22,7 @@ final class SlowRacers {
   /** Longer than a reading of the cores takes. */
   private static final long PROBATION_NANOS = Duration.ofMillis(2_500).toNanos();
 
-  private Map<Job, Long> slowSinceNanos = new HashMap<>();
-  private Map<Job, Long> slowInThisRound = new HashMap<>();
+  private final Spells slowSpells = new Spells();
 
   /**
    * Better racers for the job, once there have been such for a while.
@@ -48,17 +46,12 @@ final class SlowRacers {
           .findFirst()
           .ifPresent(node -> racers.set(racers.indexOf(slow), node));
     }
-    if (racers.equals(plan.racers(job))) {
-      // A starved node often answers late.
-      if (suspects(job) && racers.stream().anyMatch(node -> round.of(node) == null)) {
-        slowInThisRound.put(job, slowSinceNanos.get(job));
-      }
-      return Optional.empty();
-    }
-    long sinceNanos = slowSinceNanos.getOrDefault(job, nowNanos);
-    slowInThisRound.put(job, sinceNanos);
+    boolean found = !racers.equals(plan.racers(job));
+    // A starved node often answers late.
+    boolean isUnheard = suspects(job) && racers.stream().anyMatch(node -> round.of(node) == null);
+    long slowNanos = slowSpells.update(job, found || isUnheard, nowNanos);
     racers.sort(Comparator.comparing(behind::contains));
-    return nowNanos - sinceNanos >= PROBATION_NANOS ? Optional.of(racers) : Optional.empty();
+    return found && slowNanos >= PROBATION_NANOS ? Optional.of(racers) : Optional.empty();
   }
 
   /** Both also store, so all their cores compare. On one full machine, none would be idle. */
@@ -77,11 +70,10 @@ final class SlowRacers {
   }
 
   boolean suspects(Job job) {
-    return slowSinceNanos.containsKey(job);
+    return slowSpells.heldLastRound(job);
   }
 
   void endRound() {
-    slowSinceNanos = slowInThisRound;
-    slowInThisRound = new HashMap<>();
+    slowSpells.endRound();
   }
 }

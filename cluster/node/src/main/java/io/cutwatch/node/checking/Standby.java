@@ -238,13 +238,20 @@ public final class Standby {
     boolean goesOn = states.contains(NodeState.KEEPING_UP) || states.contains(NodeState.BEHIND);
     boolean needed = JobPlacement.mustCheck(run.spread(), states);
     int up = states.size() - Collections.frequency(states, NodeState.DOWN);
-    long stepInNanos = up < JobPlacement.RACERS ? STEP_IN_NANOS : STEP_IN_FOR_LAG_NANOS;
-    if (round.areRacersOverloaded(job, ahead.subList(0, states.size()))) {
+    List<Address> asked = ahead.subList(0, states.size());
+    int overloaded = round.countOverloaded(job, asked);
+    // The partner of an overloaded racer is mostly overloaded too, and only late with its answer.
+    boolean isLoss =
+        up < JobPlacement.RACERS && (overloaded == 0 || round.countHeldUpByAHost(job, asked) > 0);
+    long stepInNanos = isLoss ? STEP_IN_NANOS : STEP_IN_FOR_LAG_NANOS;
+    if (overloaded == JobPlacement.RACERS) {
       // A third checker would have the same work and a later start.
       needed = last.role() != Role.WATCHING && !isOvertaken(job, ahead, round);
     }
     needed = needed && !(goesOn && isBehindWithOwn(run, round));
-    if (kept.containsKey(job) && ahead.stream().allMatch(node -> round.of(node) == null)) {
+    if (kept.containsKey(job)
+        && ahead.stream().allMatch(node -> round.of(node) == null)
+        && !isBehindWithOwn(run, round)) {
       stepInNanos = 0;
     }
     return switch (last.role()) {

@@ -153,6 +153,24 @@ class JobPlacementTest {
     assertThat(checkersAfter(60)).containsExactly(0, 1);
   }
 
+  @Test
+  void anOverloadedRacerThatAnswersLateCallsInNoThirdNode() {
+    behind = (node, job) -> true;
+    down.add(ranked.get(0));
+    assertThat(checkersAfter(5)).containsExactly(0, 1);
+    assertThat(checkersAfter(15)).containsExactly(0, 1, 2);
+  }
+
+  @Test
+  void aBacklogThatOnlyGrowsIsSplitWithinEightSeconds() {
+    pass(20);
+    overload((node, job) -> nowNanos);
+    pass(5);
+    assertThat(run().spread().size()).isOne();
+    pass(3);
+    assertThat(run().spread().size()).isEqualTo(2);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
   void aShareWhoseRacersHaveHalfTheirCoresMovesToNodesWithMore(int spread) {
