@@ -105,11 +105,13 @@ final class FollowedStore extends DialledLink {
     StreamId id = position.stream();
     Stream stream = store.catalog.findStream(id);
     if (stream == null) {
-      // If all its pages are confirmed, repair brings whatever is missing here.
-      if (position.held() <= position.confirmed()
-          || !store.hasHeardOf(id.run())
+      if (!store.hasHeardOf(id.run())
           || store.catalog.isDeleted(id.run())
           || !isWanted(store.catalog.partition(id.run(), id.group()))) {
+        return;
+      }
+      if (position.held() <= position.confirmed()) {
+        store.repairer.pagesWereMissed(); // Repair brings whatever is missing here.
         return;
       }
       stream = store.catalog.stream(id);

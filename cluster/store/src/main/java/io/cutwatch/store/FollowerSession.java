@@ -34,6 +34,15 @@ final class FollowerSession implements Link.Handler {
   /** A follower that keeps asking but does not read would fill this store's memory. */
   private static final long MAX_UNREAD_BYTES = 32 << 20;
 
+  /**
+   * Holdings cost by the history, and say nothing new to a follower that gets every page. So it is
+   * told of 500 a second, unless it has lately asked to be told.
+   */
+  private static final long MILLIS_PER_HOLDING = 2;
+
+  private static final long LONGEST_REST_MILLIS = 4_000;
+  private static final long EAGER_MILLIS = 5_000;
+
   private final Store store;
   private final Link link;
 
@@ -46,6 +55,8 @@ final class FollowerSession implements Link.Handler {
   private long placement;
   private boolean allTold;
   private boolean owesHoldings;
+  private long restUntilMillis;
+  private long eagerUntilMillis;
   private long unreadBytes;
   private int openFetches;
 
@@ -82,6 +93,7 @@ final class FollowerSession implements Link.Handler {
     surplusGroups = new HashSet<>(follow.surplusGroups());
     allTold &= placement == follow.placement();
     placement = follow.placement();
+    eagerUntilMillis = store.clock.millis() + EAGER_MILLIS;
     tellHoldings();
   }
 
@@ -135,13 +147,21 @@ final class FollowerSession implements Link.Handler {
     }
   }
 
+  void tellHoldingsIfDue() {
+    long now = store.clock.millis();
+    if (now >= restUntilMillis || now < eagerUntilMillis || !surplusGroups.isEmpty()) {
+      tellHoldings();
+    }
+  }
+
   /** Tells how much it has of the histories that have changed. */
-  void tellHoldings() {
+  private void tellHoldings() {
     told.keySet().removeIf(partition -> partition.run.deleted);
     owesHoldings = !link.isWritable();
     if (owesHoldings) {
       return;
     }
+    long restMillis = 0;
     for (Partition partition : store.catalog.partitions()) {
       if (isConcerned(partition) || told.containsKey(partition)) {
         boolean surplus = surplusGroups.contains(partition.group);
@@ -153,12 +173,14 @@ final class FollowerSession implements Link.Handler {
             partition.coverage.changedSince(before == null ? 0 : before).stream()
                 .map(each -> partition.holding(each, surplus))
                 .toList();
+        restMillis += MILLIS_PER_HOLDING * changed.size();
         sendInParts(
             changed,
             perMessage(changed),
             holdings -> new Message.Holdings(partition.run.name, partition.group, holdings));
       }
     }
+    restUntilMillis = store.clock.millis() + Math.min(restMillis, LONGEST_REST_MILLIS);
     if (!allTold && placement == store.catalog.placement().fingerprint()) {
       allTold = true;
       link.send(new Message.AllTold(placement));

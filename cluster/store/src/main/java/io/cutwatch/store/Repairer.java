@@ -33,6 +33,7 @@ final class Repairer {
   /** After this long without an answer, another peer may be asked for the same bytes. */
   private static final long HEDGE_MILLIS = 500;
 
+  private static final long ASKING_MILLIS = 2_000;
   private static final int MAX_RANGES = 10_000;
   private static final int MAX_FETCHES = 4;
 
@@ -48,6 +49,7 @@ final class Repairer {
   private final Set<FollowedStore> busy = new HashSet<>();
   private List<Integer> surplusGroups = List.of();
   private int unfiledAnswers;
+  private long askAgainAtMillis;
 
   /** The groups of absent nodes, while this disk is too full for them. */
   private Set<Integer> deferredGroups = Set.of();
@@ -97,6 +99,15 @@ final class Repairer {
   /** Call when the members have changed. */
   void followAgain() {
     tellPeers(follow(List.of(), List.of()));
+  }
+
+  /** Only the peers' holdings can show what was in them, so it asks for those. */
+  void pagesWereMissed() {
+    long now = store.clock.millis();
+    if (now >= askAgainAtMillis) {
+      askAgainAtMillis = now + ASKING_MILLIS;
+      followAgain();
+    }
   }
 
   private void tellPeers(Message.Follow follow) {

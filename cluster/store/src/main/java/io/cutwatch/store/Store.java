@@ -399,7 +399,7 @@ public final class Store {
   private void compare() {
     transposing = false;
     if (++rounds % TICKS_PER_HOLDINGS == 0) {
-      followers.forEach(FollowerSession::tellHoldings);
+      followers.forEach(FollowerSession::tellHoldingsIfDue);
       catalog.partitions().forEach(Partition::tellMirror);
       log.closeFile();
     }
@@ -411,6 +411,9 @@ public final class Store {
     stream.epoch = Math.max(stream.epoch, sendersEpoch);
     for (int i = 0; i < stretch.pages().size(); i++) {
       stretch.pages().get(i).check(stream.id.group());
+    }
+    if (stretch.first() > stream.next()) {
+      repairer.pagesWereMissed();
     }
     log.offer(stream, stream.accept(stretch, keep));
     if (keep && !stream.partition.belongsHere) {
