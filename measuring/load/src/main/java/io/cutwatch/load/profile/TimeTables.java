@@ -14,6 +14,8 @@ public final class TimeTables {
   /** Rows with less of their table's total are summed as the rest. */
   private static final double LEAST_SHARE = 0.01;
 
+  private static final double LEAST_THREADS_SHARE = 0.001;
+
   /** Threads with less of their node's CPU mostly wait for work, which says nothing. */
   private static final double BUSY_SHARE = 0.05;
 
@@ -43,6 +45,7 @@ public final class TimeTables {
     tables.text.append("\nPlants that had not been found, and are left out: " + unreported + ".\n");
     tables.addMachines();
     tables.addNodes();
+    tables.addThreads();
     tables.addWork();
     tables.addWaits();
     return tables.text.toString().stripLeading();
@@ -105,6 +108,31 @@ public final class TimeTables {
         all.runnableSeconds() / machine.seconds(),
         disk,
         Math.round(all.turns() / machine.seconds()));
+  }
+
+  /** A thread's work may lie in many packages, none of which is large enough for the next table. */
+  private void addThreads() {
+    begin("All nodes' threads", "threads", "cores", "ns a message", "wake-ups a second");
+    Map<String, Double> cores = new LinkedHashMap<>();
+    Map<String, Double> wakeUps = new LinkedHashMap<>();
+    for (MachineProfile machine : machines) {
+      for (MachineProfile.Node node : machine.nodes()) {
+        node.threads()
+            .forEach(
+                (role, effort) -> {
+                  cores.merge(role, effort.cpuSeconds() / machine.seconds(), Double::sum);
+                  wakeUps.merge(role, effort.turns() / machine.seconds(), Double::sum);
+                });
+      }
+    }
+    largest(cores, sum(cores) * LEAST_THREADS_SHARE)
+        .forEach(
+            (role, used) ->
+                row(
+                    role,
+                    used,
+                    Math.round(used * 1e9 / messagesPerSecond),
+                    Math.round(wakeUps.getOrDefault(role, 0.0))));
   }
 
   private void addWork() {
