@@ -240,7 +240,9 @@ public final class KeyIndex {
     long group =
         groups.inUse(column.row == own.row ? ownRow : groups.findRow(column, key, NULL), column);
     boolean isPair = own.isPaired() && own.twins[0] == column;
-    return group == NULL || (groups.counted(group) == NULL && turns.followsOthers(group, isPair));
+    // Nothing lists the active holders of a flag that is not contested.
+    return group == NULL
+        || (column.isContested && groups.counted(group) == NULL && turns.followsOthers(group, isPair));
   }
 
   private boolean followsAny(Column[] others, Column own, long ownRow, Key key) {
