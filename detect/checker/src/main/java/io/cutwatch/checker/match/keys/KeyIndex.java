@@ -242,7 +242,9 @@ public final class KeyIndex {
     boolean isPair = own.isPaired() && own.twins[0] == column;
     // Nothing lists the active holders of a flag that is not contested.
     return group == NULL
-        || (column.isContested && groups.counted(group) == NULL && turns.followsOthers(group, isPair));
+        || (column.isContested
+            && groups.counted(group) == NULL
+            && turns.followsOthers(group, isPair));
   }
 
   private boolean followsAny(Column[] others, Column own, long ownRow, Key key) {
