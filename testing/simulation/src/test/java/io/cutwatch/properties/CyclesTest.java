@@ -87,7 +87,7 @@ class CyclesTest {
   @Test
   void aProcessIsForgottenOnlyOnceItsArcsCanBeInNoRing() {
     var forgotten = new LongAdder();
-    check(200, trial -> forgotten.add(trial.withProcessesThatEnd()));
+    check(300, trial -> forgotten.add(trial.withProcessesThatEnd()));
     assertThat(forgotten.sum()).isPositive();
   }
 
