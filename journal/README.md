@@ -76,6 +76,7 @@ snapshots and the transfer of a snapshot. The last column names any later decisi
 | | [many-watches](many-watches.md) | a thousand watches: sleeping, and shared matchers | |
 | | [deadlines](deadlines.md), [key-table](key-table.md) | every clause on the path of turns, and rows against a flat table | |
 | | [forgetting-counts](forgetting-counts.md) | a base forgets the keys that have rested | |
+| | [cycles](cycles.md) | rings of any length, by a sweep and a topological order | |
 | | [key-parts](key-parts.md), [gauges](gauges.md), [holds](holds.md), [leaked-holds](leaked-holds.md) | tokens, numbers, threads and `TWICE`, with no pairs of values | |
 | | [catching-up](catching-up.md), [waiting-keys](waiting-keys.md) | what a late host's return cost, and new keys in a table on disk | |
 | | [own-backlog](own-backlog.md), [passed-permits](passed-permits.md) | six causes that kept a live checker behind, and four of a semaphore's stall | |

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
@@ -44,6 +45,7 @@ public final class Recipes {
       case "order" -> recipes.order();
       case "stale-read" -> recipes.staleRead();
       case "stuck" -> recipes.stuck();
+      case "deadlock" -> recipes.deadlock();
       default -> throw new IllegalArgumentException("there is no recipe " + args[0]);
     }
     recipes.probes.values().forEach(Probe::close);
@@ -291,5 +293,31 @@ public final class Recipes {
     Thread.sleep(broken ? 7_000 : 100);
     primary.set(true);
     testing.set(false);
+  }
+
+  /** Three transactions wait in a ring over two servers. Broken: nothing cancels one of them. */
+  private void deadlock() throws InterruptedException {
+    long millis = broken ? 7_000 : 100;
+    List<Thread> transactions =
+        List.of(
+            blocked(process("db-1"), "t1", "t2", millis),
+            blocked(process("db-2"), "t2", "t3", millis),
+            blocked(process("db-1"), "t3", "t1", millis));
+    transactions.forEach(Thread::start);
+    for (Thread transaction : transactions) {
+      transaction.join();
+    }
+  }
+
+  private static Thread blocked(Probe probe, String waiter, String holder, long millis) {
+    Runnable awaitLock =
+        () -> new CompletableFuture<>().completeOnTimeout(0, millis, TimeUnit.MILLISECONDS).join();
+    KeyedFlag waits = probe.keyedFlag("waits");
+    return new Thread(
+        () -> {
+          try (var waiting = waits.hold(Key.of(waiter, holder))) {
+            awaitLock.run();
+          }
+        });
   }
 }

@@ -16,7 +16,7 @@ import cutwatch
 
 LONGER_THAN_AN_OUTAGE_SECONDS = 7
 HEARTBEAT_SECONDS = 0.05
-KEYED_FLAGS = "lock settled accepted committed voted paid shipping acked serving started finished".split()
+KEYED_FLAGS = "lock settled accepted committed voted paid shipping acked serving started finished waits".split()
 
 
 class Service:
@@ -58,6 +58,9 @@ class Service:
 
     def set(self, flag: str, value: bool) -> None:
         self.probe.flag(flag).set(value)
+
+    def wait(self, waiter: str, holder: str, value: bool) -> None:
+        self.probe.keyed_flag("waits").set(cutwatch.key_of(waiter, holder), value)
 
     def beat(self) -> None:
         pass
@@ -129,6 +132,8 @@ def drive(how: str, broken: bool) -> None:
     second.ask("mark", "finished", "early")
     first.ask("lead")
     primary.ask("set", "primary", True)
+    primary.ask("wait", "t1", "t2", True)
+    standby.ask("wait", "t2", "t3", True)
     driver.flag("testing").set(True)
     print("waiting for the end of input", file=sys.stderr, flush=True)
     while not select.select([sys.stdin], [], [], HEARTBEAT_SECONDS)[0]:
@@ -139,6 +144,7 @@ def drive(how: str, broken: bool) -> None:
         standby.ask("set", "primary", not broken)
     else:
         first.ask("step_down")
+        primary.ask("wait", "t1", "t2", False)
         primary.ask("set", "primary", not broken)
 
     first.ask("mark", "started", "late")
@@ -146,6 +152,8 @@ def drive(how: str, broken: bool) -> None:
     if not broken:
         first.ask("mark", "finished", "late")
     primary.disturb(how)
+    primary.ask("wait", "t1", "t2", broken)
+    standby.ask("wait", "t3", "t1", True)
     billing.disturb(how)
     depot.ask("mark", "shipping", "early")
     if broken:

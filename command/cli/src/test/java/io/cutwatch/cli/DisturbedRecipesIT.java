@@ -72,6 +72,7 @@ class DisturbedRecipesIT {
             "two-leaders",
             "two-holders",
             "no-primary",
+            "deadlock",
             "paid-twice same",
             "paid-twice other",
             "out-of-order other",

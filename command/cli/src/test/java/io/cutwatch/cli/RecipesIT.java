@@ -51,6 +51,7 @@ class RecipesIT {
         "paid-once",
         "replicas",
         "outage",
+        "deadlock",
         "votes",
         "order",
         "stale-read",

@@ -199,7 +199,9 @@ public final class Origin {
    * For CYCLE: the history's arcs that start before this wall time were decided before the base.
    */
   public long sweptUntil(long history) {
-    return base.recalls(history) ? Clocks.FOREVER : coverage.vouched().getOrDefault(history, -Clocks.FOREVER);
+    return base.recalls(history)
+        ? Clocks.FOREVER
+        : coverage.vouched().getOrDefault(history, -Clocks.FOREVER);
   }
 
   /**
