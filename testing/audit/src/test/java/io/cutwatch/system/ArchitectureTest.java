@@ -77,6 +77,7 @@ class ArchitectureTest {
     "checker.match, changes,     elimination",
     "checker.match, keys,        pattern elimination retention changes variables",
     "checker.match, families,    pattern elimination retention changes keys",
+    "checker.match, cycles,      pattern elimination results retention changes keys",
     "checker.match, variables,   pattern elimination results retention changes keys families quotas gauges holds",
     "checker.match, holds,       pattern elimination retention changes keys variables quotas",
     "checker.match, gauges,      pattern elimination results retention changes keys families variables quotas",
