@@ -390,9 +390,14 @@ public final class Checker {
   }
 
   private void runShards(List<Runnable> encoding) {
+    run.revisit().readAhead(runner, rereading -> runShards(encoding, rereading));
+  }
+
+  private void runShards(List<Runnable> encoding, List<Runnable> rereading) {
     recall.reset(!encoding.isEmpty());
     trail.interruptBy(recall);
     List<Runnable> beside = new ArrayList<>(encoding);
+    beside.addAll(rereading);
     if (!encoding.isEmpty()) {
       beside.add(recall);
     }

@@ -35,6 +35,7 @@ final class Rereading {
   // By timeline.
   private int timelines;
   private final BitSet begun = new BitSet();
+  private final BitSet due = new BitSet();
   private final BitSet readLately = new BitSet();
   private boolean[] usedLately = {};
 
@@ -93,35 +94,61 @@ final class Rereading {
         .anyMatch(late -> late.known() < through + span && late.readProgress().unreadBytes() > 0);
   }
 
-  /**
-   * Reads what the index has meanwhile got of the time so far and, if it is to advance, a span
-   * more.
-   */
-  void read(boolean advance, TaskRunner runner) {
+  /** Reads what the index has meanwhile got of the time so far. */
+  void catchUp(TaskRunner runner) {
+    List<Runnable> tasks = beginPass(through, runner.parallelism());
+    if (!tasks.isEmpty()) {
+      runner.runAll(tasks);
+    }
+    endPass(through, runner);
+  }
+
+  /** Returns the tasks that encode a span more. They may run beside the shards. */
+  List<Runnable> beginSpan(int parallelism) {
+    return beginPass(through + span, parallelism);
+  }
+
+  /** Call once those have ended, and no other task runs. */
+  void endSpan(TaskRunner runner) {
+    long until = through + span;
+    long bytes = endPass(until, runner);
+    if (run.opened().stream().anyMatch(each -> each.known() >= until)) {
+      span = Backlog.nextSpan(span, bytes, run.passBytes());
+    } else {
+      // It has passed the index. A span that grew on short passes would never fit those pages.
+      run.log().ring.growToPasses(PASSES_TO_MEET);
+    }
+    review();
+  }
+
+  private List<Runnable> beginPass(long until, int parallelism) {
     while (timelines < run.all().size()) {
       tables.add(timelines++);
     }
     usedLately = Arrays.copyOf(usedLately, timelines);
     log.cover(timelines);
-    long until = advance ? through + span : through;
-    var due = new BitSet();
     for (int number = 0; number < timelines; number++) {
       due.set(number, isShortOf(until, number));
     }
-    long bytes = due.isEmpty() ? 0 : encode(due, until, runner);
+    if (due.isEmpty()) {
+      return List.of();
+    }
+    var state = new RecordState(tables.encoded, 0);
+    var counts = new ByteCounts(tables);
+    due.stream().forEach(number -> prepare(run.numbered(number), state, counts));
+    readLately.or(due);
+    var plan = new Cursors.Plan(due, due, until, run.passBytes());
+    return cursors.beginPass(plan, bufferBytes, parallelism);
+  }
+
+  /** Returns how many bytes the pass had. */
+  private long endPass(long until, TaskRunner runner) {
+    long bytes = due.isEmpty() ? 0 : takeIn(runner);
     if (due.stream().noneMatch(number -> isShortOf(until, number))) {
       through = until;
       indexedRecords = run.recordsRead();
     }
-    if (advance) {
-      if (run.opened().stream().anyMatch(each -> each.known() >= until)) {
-        span = Backlog.nextSpan(span, bytes, run.passBytes());
-      } else {
-        // It has passed the index. A span that grew on short passes would never fit those pages.
-        run.log().ring.growToPasses(PASSES_TO_MEET);
-      }
-      review();
-    }
+    return bytes;
   }
 
   private boolean isShortOf(long time, int timeline) {
@@ -129,13 +156,8 @@ final class Rereading {
     return done < Math.min(time, run.frontier().known(timeline));
   }
 
-  private long encode(BitSet due, long until, TaskRunner runner) {
+  private long takeIn(TaskRunner runner) {
     var state = new RecordState(tables.encoded, 0);
-    var counts = new ByteCounts(tables);
-    due.stream().forEach(number -> prepare(run.numbered(number), state, counts));
-    readLately.or(due);
-    var plan = new Cursors.Plan(due, due, until, run.passBytes());
-    runner.runAll(cursors.beginPass(plan, bufferBytes, runner.parallelism()));
     long bytes = cursors.endPass();
     for (int number = due.nextSetBit(0); number >= 0; number = due.nextSetBit(number + 1)) {
       state.moveTo(number);

@@ -1,6 +1,8 @@
 package io.cutwatch.checker.index;
 
 import io.cutwatch.checker.TaskRunner;
+import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +37,7 @@ public final class Revisit {
   private long highestNear;
   private long lowestOther = NO_LIMIT;
 
+  private boolean spanIsDue;
   private int stepsWaited;
   private int stepsIdle;
   private long blockBytesBefore;
@@ -115,7 +118,23 @@ public final class Revisit {
       endedUnused = begun.isLittleUsed() ? Math.min(MOST_DOUBLINGS, endedUnused + 1) : 0;
       end();
     } else {
-      begun.read(wanted && !waits && !awaitsIndex, tasks);
+      begun.catchUp(tasks);
+      spanIsDue = wanted && !waits && !awaitsIndex;
+    }
+  }
+
+  /**
+   * Has the walkers' next span read, if that is due. Call it after {@link #read}, before any task
+   * of the index's next pass has run.
+   *
+   * @param runner runs the tasks, which may be none, beside any that only read the index
+   */
+  public void readAhead(TaskRunner tasks, Consumer<List<Runnable>> runner) {
+    Rereading going = spanIsDue ? rereading : null;
+    spanIsDue = false;
+    runner.accept(going == null ? List.of() : going.beginSpan(tasks.parallelism()));
+    if (going != null) {
+      going.endSpan(tasks);
     }
   }
 

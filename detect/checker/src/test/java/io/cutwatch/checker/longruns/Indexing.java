@@ -96,7 +96,13 @@ final class Indexing {
     walk();
     run.review(0);
     // What follows may then meet an index whose encoders are a pass ahead of it.
-    run.passes().encodeAhead(runner, runner::runAll);
+    run.passes()
+        .encodeAhead(
+            runner,
+            encoding -> {
+              run.revisit().readAhead(runner, runner::runAll);
+              runner.runAll(encoding);
+            });
   }
 
   private TaskRunner anyRunner() {
