@@ -51,6 +51,9 @@ public final class HistoryDecoder {
   private static final VarHandle WORD =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
+  private static final VarHandle HALF_WORD =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+
   private byte[] bytes = {};
   private int at;
   private int limit;
@@ -153,6 +156,10 @@ public final class HistoryDecoder {
     // No branch here depends on the data, except to leave: each would often be mispredicted.
     while (written < to && next <= lastWord && now < until) {
       long word = (long) WORD.get(source, next);
+      // By itself, the usual way out is found to be mispredicted far sooner.
+      if ((word & 1) != 0) {
+        break;
+      }
       int longHead = (int) word >>> 7 & 1;
       int head = ((int) word & 0x7f) | (((int) word >>> 1 & 0x7f80) & -longHead);
       int rest = (int) (word >>> (Byte.SIZE << longHead));
@@ -164,7 +171,7 @@ public final class HistoryDecoder {
       int delta = (zigzag >>> 1) ^ -(zigzag & 1);
       long sent = now + delta;
       // A head that goes on has bit 14, and a delta that does has bit 21.
-      int unusual = -((head & 0x4001) | (zigzag & 0x20_0000));
+      int unusual = -((head & 0x4000) | (zigzag & 0x20_0000));
       if ((unusual | (peerCount - 1 - (head >>> 1)) | (end - after) | sent) < 0) {
         break;
       }
@@ -206,9 +213,9 @@ public final class HistoryDecoder {
       case OPEN -> open();
       case PEER -> id = id48();
       case FLAG, NOTE -> text = utf8(MAX_FLAG_BYTES);
-      case RAISE, LOWER, DAMAGE, GAP, RESUME, RESTART -> advance(varint(), 1);
+      case RAISE, LOWER, DAMAGE, GAP, RESUME, RESTART -> advance(unevenVarint(), 1);
       case RAISE_KEY, LOWER_KEY -> {
-        long elapsed = varint();
+        long elapsed = unevenVarint();
         readKey();
         advance(elapsed, 1);
       }
@@ -268,7 +275,7 @@ public final class HistoryDecoder {
   }
 
   private void readKey() {
-    long code = varint();
+    long code = unevenVarint();
     if ((code & 1) == 0) {
       keyNumber = code >>> 1;
     } else {
@@ -329,6 +336,22 @@ public final class HistoryDecoder {
       }
     }
     throw new CorruptHistoryException("a number is too long");
+  }
+
+  /** The same for one whose length cannot be predicted. Up to four bytes take no branch. */
+  private long unevenVarint() {
+    if (at > limit - Integer.BYTES) {
+      return varint();
+    }
+    int word = (int) HALF_WORD.get(bytes, at);
+    int ends = ~word & 0x8080_8080;
+    if (ends == 0) {
+      return varint();
+    }
+    at += (Integer.numberOfTrailingZeros(ends) + 1) >>> 3;
+    word &= ends ^ (ends - 1);
+    int halves = (word & 0x007f_007f) | (word >>> 1 & 0x3f80_3f80);
+    return (halves & 0x3fff) | (halves >>> 2 & 0x0fff_c000);
   }
 
   private long signed() {
