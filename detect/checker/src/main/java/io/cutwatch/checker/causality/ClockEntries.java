@@ -4,6 +4,7 @@ import io.cutwatch.checker.index.Effort;
 import io.cutwatch.checker.index.Frontier;
 import io.cutwatch.checker.index.Hearers;
 import io.cutwatch.checker.index.PackedPoint;
+import io.cutwatch.checker.index.PointHeap;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
 import java.util.function.LongConsumer;

@@ -3,6 +3,7 @@ package io.cutwatch.checker.causality;
 import io.cutwatch.checker.index.Effort;
 import io.cutwatch.checker.index.Frontier;
 import io.cutwatch.checker.index.PackedPoint;
+import io.cutwatch.checker.index.PointHeap;
 import io.cutwatch.checker.index.Receives;
 import io.cutwatch.checker.index.RunIndex;
 import java.util.function.LongPredicate;

@@ -30,11 +30,10 @@ final class BlockStarts {
 
   private BlockStarts() {}
 
-  /** Starts a block at this offset, when so many records of all histories have been encoded. */
-  static void write(Draft draft, RecordState history, long offset, long runRecords) {
+  /** Starts a block at this offset. */
+  static void write(Draft draft, RecordState history, long offset, boolean summarises) {
     history.markBlock(offset);
     Declarations declared = history.declared;
-    boolean summarises = takesSummary(history, offset, runRecords);
     draft.addAll(history.number(), offset, history.known(), history.position());
     draft.addAll(history.latestWall(), summarises ? declared.peerCount() : NO_SUMMARY);
     if (summarises) {
@@ -42,7 +41,8 @@ final class BlockStarts {
     }
   }
 
-  private static boolean takesSummary(RecordState history, long offset, long runRecords) {
+  /** For a block that starts when so many records of all histories have been encoded. */
+  static boolean takesSummary(RecordState history, long offset, long runRecords) {
     long[] marks = history.declared.band().summaryMarks();
     int at = 2 * Band.slotOf(history.number());
     int peers = history.declared.peerCount();

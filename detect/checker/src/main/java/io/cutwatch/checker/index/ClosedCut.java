@@ -1,7 +1,6 @@
 package io.cutwatch.checker.index;
 
 import java.util.Arrays;
-import java.util.PriorityQueue;
 import java.util.function.IntPredicate;
 
 /**
@@ -11,7 +10,6 @@ import java.util.function.IntPredicate;
  * reach.
  */
 final class ClosedCut {
-  private static final int TIMELINE_BITS = Integer.numberOfTrailingZeros(PackedPoint.MAX_TIMELINES);
   private static final int RECEIVES_AT_ONCE = 64;
 
   /** If the unread history reaches more than this for each timeline, the cut stays where it was. */
@@ -31,8 +29,8 @@ final class ClosedCut {
   private final RunIndex run;
   private final IntPredicate awaited;
 
-  /** Points that have unread history in their past, with the time in the top bits. */
-  private final PriorityQueue<Long> reached = new PriorityQueue<>();
+  /** Points that have unread history in their past, the earliest on top. */
+  private final PointHeap reached = new PointHeap();
 
   // By timeline.
   private long[] through = {};
@@ -98,10 +96,10 @@ final class ClosedCut {
     var hearers = new Hearers(run);
     long allowed = (long) RECEIVES_PER_TIMELINE * next.length;
     while (!reached.isEmpty() && allowed >= 0) {
-      long point = Long.rotateRight(reached.remove(), TIMELINE_BITS);
-      int sender = PackedPoint.timeline(point);
-      if (PackedPoint.time(point) == next[sender] + 1
-          && frontier.lastHeard(sender) > next[sender]) {
+      int sender = reached.topTimeline();
+      boolean isEarliest = reached.topRank() == rankOf(next[sender] + 1);
+      reached.removeTop();
+      if (isEarliest && frontier.lastHeard(sender) > next[sender]) {
         allowed = follow(hearers, sender, allowed);
       }
     }
@@ -130,6 +128,10 @@ final class ClosedCut {
 
   private void leaveOutFrom(int timeline, long time) {
     next[timeline] = time - 1;
-    reached.add(Long.rotateLeft(PackedPoint.of(timeline, time), TIMELINE_BITS));
+    reached.add(rankOf(time), false, timeline);
+  }
+
+  private static long rankOf(long time) {
+    return Math.max(0, PointHeap.MAX_RANK - time);
   }
 }

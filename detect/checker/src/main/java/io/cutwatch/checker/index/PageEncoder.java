@@ -132,9 +132,14 @@ final class PageEncoder {
   }
 
   private void startBlock(RecordState history, long offset) {
-    writeWaiting(history);
+    receives.endRun(history);
     if (!history.awaitsEvent()) {
-      BlockStarts.write(blocks, history, offset, runRecords);
+      boolean summarises = BlockStarts.takesSummary(history, offset, runRecords);
+      if (summarises) {
+        // That raises the peers' times.
+        writeWaiting();
+      }
+      BlockStarts.write(blocks, history, offset, summarises);
     }
   }
 
