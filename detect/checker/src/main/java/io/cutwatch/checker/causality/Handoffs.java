@@ -21,6 +21,7 @@ public final class Handoffs {
   private static final int QUICK_TURNS = 12;
 
   private static final int MAX_HEARERS = 3;
+  private static final int MISSES_AT_ONCE = 16;
   private static final int ANSWER_BITS = 12;
 
   private final RunIndex run;
@@ -38,6 +39,9 @@ public final class Handoffs {
    * one. It is empty until the first answer, since most shards of a small run never have one.
    */
   private long[] answers = {};
+
+  /** The questions that no landmark answered. */
+  private int misses;
 
   public Handoffs(RunIndex run, Effort effort, ScannedPasts pasts) {
     this.effort = effort;
@@ -95,6 +99,9 @@ public final class Handoffs {
     }
     if (isKnown(from, time, target, least) || followsLastHearer(from, time, target, least)) {
       return true;
+    }
+    if (++misses % MISSES_AT_ONCE == 0) {
+      landmarks.noteMisses(MISSES_AT_ONCE);
     }
     boolean direct = run.frontier().isDirect(from);
     long found = direct ? goBetweens.find(from, time, target, least) : GAVE_UP;

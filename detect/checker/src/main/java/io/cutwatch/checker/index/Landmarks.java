@@ -17,6 +17,11 @@ public final class Landmarks {
    */
   private static final int RECORDS_PER_PROCESS = 256;
 
+  /** That is about what so many questions cost. Until it has missed those, the next is put off. */
+  private static final int MISSES_PER_PROCESS = 2;
+
+  private static final int MOST_SPACINGS = 4;
+
   /** Spreads the search of a landmark's past over several steps. */
   private static final int RECORDS_PER_SEARCHED_PROCESS = 64;
 
@@ -37,6 +42,7 @@ public final class Landmarks {
   private Landmark older;
   private long recordsSinceReview;
   private long recordsOfLastPass;
+  private long missesSinceReview;
 
   // As of the last review.
   private int followers;
@@ -71,6 +77,11 @@ public final class Landmarks {
   /** The target's latest time that one of the last two shows to precede the point, or 0. */
   public long lastBefore(int from, long time, int target) {
     return Math.max(newest.lastBefore(target, from, time), older.lastBefore(target, from, time));
+  }
+
+  /** So many more questions had to be searched. Shards may race here, since the count is rough. */
+  public void noteMisses(int count) {
+    missesSinceReview += count;
   }
 
   /** It asks the last two before the time. Their times mostly rise, and need not. */
@@ -110,13 +121,15 @@ public final class Landmarks {
   void update(long records, LongSupplier sample, int live, int timelines) {
     recordsOfLastPass = records;
     recordsSinceReview += records;
-    long heard = recordsSinceReview >= spacing(live) ? sample.getAsLong() : 0;
+    int spacings = missesSinceReview >= (long) MISSES_PER_PROCESS * live ? 1 : MOST_SPACINGS;
+    long heard = recordsSinceReview >= spacings * spacing(live) ? sample.getAsLong() : 0;
     int sender = PackedPoint.timeline(heard);
     long time = heard == 0 ? 0 : Math.min(PackedPoint.time(heard), frontier.known(sender));
     // One in the backlog of a late host would be of no use to those who keep up.
     long least = run.watermark().hasLate() ? newest.time() : 0;
     if (time > least && frontier.isDirect(sender)) {
       recordsSinceReview = 0;
+      missesSinceReview = 0;
       int before = followers;
       followers = newest.countFollowers();
       boolean isSpreading = followers > before + before / 8 + 1 && followers < live - live / 8;
