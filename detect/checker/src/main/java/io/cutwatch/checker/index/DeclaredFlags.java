@@ -104,7 +104,8 @@ final class DeclaredFlags {
 
   /** Loads what a change of this flag needs into the processor's cache. */
   long touch(int number) {
-    return flag(number) + names[counter(placeOfNumber(number), true, false)];
+    int at = WORDS_PER_NAME * placeOfNumber(number);
+    return names[at] + names[at + WORDS_PER_NAME - 1];
   }
 
   boolean has(int plainFlag) {
@@ -120,6 +121,16 @@ final class DeclaredFlags {
     return names[counter(place, keyed, raised)]++ == 0;
   }
 
+  /** Counts a change unless it is the first of its {@link #kindOf kind}. Returns whether it did. */
+  boolean countRepeat(int number, int kind) {
+    int at = WORDS_PER_NAME * placeOfNumber(number) + 1 + kind;
+    if (names[at] == 0) {
+      return false;
+    }
+    names[at]++;
+    return true;
+  }
+
   boolean hasFallBeforeRaise() {
     return hasFallBeforeRaise;
   }
@@ -130,7 +141,11 @@ final class DeclaredFlags {
   }
 
   private static int counter(int place, boolean keyed, boolean raised) {
-    return WORDS_PER_NAME * place + (keyed ? 3 : 1) + (raised ? 0 : 1);
+    return WORDS_PER_NAME * place + 1 + kindOf(keyed, raised);
+  }
+
+  static int kindOf(boolean keyed, boolean raised) {
+    return (keyed ? 2 : 0) + (raised ? 0 : 1);
   }
 
   void save(Saver out) {

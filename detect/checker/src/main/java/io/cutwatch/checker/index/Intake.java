@@ -44,6 +44,9 @@ final class Intake {
 
   private long memoryBytes;
 
+  @SuppressWarnings("UnusedVariable") // Written so that the compiler keeps the loads.
+  private long touched;
+
   Intake(RunIndex run, long memoryBytes) {
     this.run = run;
     this.memoryBytes = memoryBytes;
@@ -92,6 +95,7 @@ final class Intake {
     int[] timelines = run.numbers().ofEach(page.histories(), page.count());
     run.addNamedTimelines();
     long roomBytes = maxAheadBytes();
+    touch(timelines);
     for (int i = 0; i < page.count(); i++) {
       if (timelines[i] != HistoryNumbers.NONE) {
         grow(timelines[i], page.offsets()[i] + page.lengths()[i], page.aliveMicros()[i]);
@@ -99,6 +103,17 @@ final class Intake {
       }
     }
     run.changed();
+  }
+
+  /** In a loop of their own, the cache misses overlap. */
+  private void touch(int[] timelines) {
+    for (int timeline : timelines) {
+      if (timeline != HistoryNumbers.NONE) {
+        counts.moveTo(timeline);
+        ReadAhead ahead = run.tables().readAheads[timeline];
+        touched += counts.unreadBytes() + (ahead == null ? 0 : ahead.touchEnd());
+      }
+    }
   }
 
   /** A history that is level has some more room, so that a flood does not crowd it out. */

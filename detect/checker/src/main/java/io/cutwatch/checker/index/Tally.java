@@ -35,11 +35,29 @@ final class Tally {
         sum += declared[(int) (words[at] >>> Integer.SIZE)].touch((int) words[at]);
       }
       touched = sum;
-      for (int at = first; at < end; at += WORDS) {
+      for (int at = countRepeats(words, first, end, declared); at < end; ) {
         int timeline = (int) (words[at] >>> Integer.SIZE);
         count(run, timeline, declared[timeline], (int) words[at], words[at + 1]);
+        at = countRepeats(words, at + WORDS, end, declared);
       }
     }
+  }
+
+  /** Goes on until a change has a value, or may be the first of its kind. Returns where that is. */
+  private static int countRepeats(long[] words, int from, int to, DeclaredFlags[] declared) {
+    int at = from;
+    while (at < to
+        && (words[at + 1] & EventRow.HAS_VALUE) == 0
+        && declared[(int) (words[at] >>> Integer.SIZE)].countRepeat(
+            (int) words[at], kindOf(words[at + 1]))) {
+      at += WORDS;
+    }
+    return at;
+  }
+
+  /** As {@link DeclaredFlags#kindOf}, with no branch. LOWER follows RAISE. */
+  private static int kindOf(long firstWord) {
+    return 2 * ((int) firstWord >>> EventRow.FLAG_SHIFT & 1) + EventRow.typeIn(firstWord) - RAISE;
   }
 
   private static void count(
