@@ -71,6 +71,7 @@ snapshots and the transfer of a snapshot. The last column names any later decisi
 | | [slabs](slabs.md) | the index laid out by step: what it gained, and what it cost searches | [one-log](one-log.md) |
 | | [what-matching-costs](what-matching-costs.md) | where the fleet's matching goes, and what took a part of it away | |
 | | [one-log](one-log.md) | history is encoded once into pages, and the checker only transposes them | |
+| | [one-pass](one-pass.md) | what a pass of the index costs on many threads, and why stores do not encode | |
 | | [no-barrier](no-barrier.md) | the next pass is encoded beside the shards, which are recalled when a thread is idle | |
 | | [scouts](scouts.md) | staying on time while a host is late, and catching up in one pass | |
 | | [many-watches](many-watches.md) | a thousand watches: sleeping, and shared matchers | |
