@@ -68,7 +68,7 @@ Counted effort for each change, among 600 processes:
 | what | cause and cure | effort for each change: before; after |
 | --- | --- | --- |
 | `ALL NOT` with a second key variable, or with parts, among 600 | `Owners` refused these from caution. It need refuse only where the same flag is negated with two keys | given up; 155 |
-| `AT LEAST` behind a backlog, with a match that waits, among 3, 60 and 600 | Each rise asked every process whether it could bring an earlier match. It now asks the key's rivals first | 100, 349, 2,715; 180 for all |
+| `AT LEAST` behind a backlog, with a match that waits, among 3, 60 and 600 | Each rise asked every process whether it could bring an earlier match. Among over eight, it now asks the key's rivals first. Doing so among fewer too cost twice as much, and failed `SlowWatchesTest` | 100, 349, 2,715; 100, 180, 180 |
 | a full pool of 200 permits, where a process often has two | Not changed. From a server, a change costs 58. Passed on by third processes it counts 1,700, against 87 for `HOLDS`, but takes only 7 to 11 µs against 5. The second permit is not in the watch's intervals, so the manual states the cost | |
 
 Pages of 20 s cost no other count more than 2.4 times what pages of 20 ms do, but for `ALL waiting[$k]`, at four times.

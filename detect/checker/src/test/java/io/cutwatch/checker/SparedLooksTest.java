@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.model.CutEntry;
 import io.cutwatch.probe.scripted.ScriptedProbe;
+import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -15,17 +16,17 @@ class SparedLooksTest {
   void twoEarlierHoldersTakeThePlaceOfAMatchThatWaits() {
     var run = new ScriptedRun("AT LEAST 2 lock@*");
     ScriptedProbe[] all =
-        IntStream.range(0, 4).mapToObj(i -> run.openLive("p" + i)).toArray(ScriptedProbe[]::new);
+        IntStream.range(0, 12).mapToObj(i -> run.openLive("p" + i)).toArray(ScriptedProbe[]::new);
     run.sight(SECOND, all);
     for (int i = 0; i < all.length; i++) {
       all[i].setWall((2 + i) * SECOND);
       all[i].probe().flag("lock").set(true);
     }
-    run.sight(9 * SECOND, all[2], all[3]);
-    run.sight(9 * SECOND, all[1]);
+    run.sight(19 * SECOND, Arrays.copyOfRange(all, 2, all.length));
+    run.sight(19 * SECOND, all[1]);
     assertThat(run.detections).isEmpty();
 
-    run.sight(9 * SECOND, all[0]);
+    run.sight(19 * SECOND, all[0]);
     assertThat(run.detections.get(0).cut()).map(CutEntry::process).containsExactly("p0", "p1");
   }
 

@@ -83,7 +83,7 @@ public final class Suppliers {
     if (holds != null) {
       return holds.areFewerThan(demand.count(), value.key(), newcomer);
     }
-    if (among == null || demand.processes().size() <= run.thresholds().shortcuts().crowd()) {
+    if (among == null || isOnFew(demand)) {
       return demand.values().size() <= run.thresholds().cap(MAX_TERMS)
           && demand.processes().stream()
                   .filter(each -> maySupply(context, demand.partOn(each)))
@@ -107,7 +107,7 @@ public final class Suppliers {
     for (Demand demand : demands) {
       Glob among = demand.among();
       FlagValue value = demand.values().get(0);
-      if (among != null && demand.holds() == null && !value.negated()) {
+      if (among != null && !isOnFew(demand) && demand.holds() == null && !value.negated()) {
         Predicate<Timeline> wanted =
             holder ->
                 among.matches(holder.process()) && startsBefore(demand.partOn(holder), moment);
@@ -117,6 +117,11 @@ public final class Suppliers {
       }
     }
     return false;
+  }
+
+  /** A look at each of a few processes is cheaper than asking for the rivals. */
+  private boolean isOnFew(Demand demand) {
+    return demand.processes().size() <= run.thresholds().shortcuts().crowd();
   }
 
   private boolean startsBefore(List<Literal> literals, SweepPosition moment) {
