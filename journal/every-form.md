@@ -103,8 +103,6 @@ Three nodes and the load shared eight cores of a busy machine, for one play of e
 A hung holder, with 8,000 detections a second, had a p99 of 30, 31 and 3.6 s in three plays, and 16 s on the code before these changes. An idle machine had given 1.0 s.
 A detection takes about 70 µs in one thread, but a racer used 300 µs and more. The guess is that the code stays long in the profiling tier, where four threads share its counters. That was not shown.
 
-No load was played for ten minutes, nor with a lag of minutes.
-
 ## What failed, and wrong guesses
 
 - **Fewer questions for a cover that is far over its count** took the holds of kind 4 from 3,317 to only 2,265. The one question that was left was the costly no.
@@ -131,3 +129,23 @@ The loads ran side by side, each on ten cores of an idle machine, and the builds
 | a cheap watch beside those | 0.26; 0.19; 0.13 | 0.27; 0.28; 0.32 |
 
 So these three gained nothing, and the last row is worse. The flood keeps up only while it has its cores.
+
+## At the full rate, and for ten minutes
+
+`bcd25bdd`, one play of each row, with three nodes and the load on eight cores that ran nothing else. No play had a false alarm, and each that ended missed nothing.
+
+| load | messages a second | p99 | the second watch's | cores of the nodes |
+| --- | --- | --- | --- | --- |
+| 10,000 lock hand-offs a second | 320,000 | 0.10 s | 0.10 s | 0.5 |
+| 10,000 files a second, 30 s of lag | 320,000 | 0.09 s | **0.17 s** | 0.7 |
+| a hung holder, 8,000 detections a second | 320,000 | 0.29 s | 0.09 s | 3.6 |
+| 5,000 partitions, 1,000 moves a second | 1,460,000 | 0.21 s | 0.07 s | 0.7 |
+| a full pool of 200, 25,000 turns a second | 1,490,000 | 0.25 s | 0.07 s | 1.2 |
+| the same with `HOLDS` | 1,490,000 | 0.21 s | 0.04 s | 1.0 |
+| a deadlock watch, up to 10,000 transactions a second | 1,490,000 | 0.05 s | 0.04 s | 1.3 |
+| 50,000 files a second, 5 s of lag | 1,580,000 | 0.09 s | **0.21 s** | 1.5 |
+| a hung holder, about 18,000 detections a second | 1,580,000 | **28 s, with half unfound** | 0.10 s | 5.9 |
+
+The second watch misses its 0.15 s where its own proofs cross the lag. Before [those were mended](lagging-hops.md#proofs-across-the-lag), plays on three and four cores had 0.83 and 0.22 s. The last row was not profiled.
+
+The deadlock watch was also played for ten minutes, at 110,000 messages a second on three cores. Its p99 was 0.05 s. From the second minute on, the nodes took 0.47 to 0.56 cores, and the last minute was the cheapest but one.
