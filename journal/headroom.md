@@ -8,3 +8,5 @@ spread run: the encoding that every node repeats, the stores, or matching? That 
 
 One machine cannot say, since twelve nodes need 96 cores and their service 20 more. The smallest cluster that answers it has twelve machines of 8 cores for the nodes,
 and four for the service. The runs of three and six nodes share them, side by side.
+
+The first runs showed idle cores and costly steps. The same question is asked again of the build that followed, on the same cluster.
