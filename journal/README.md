@@ -73,6 +73,8 @@ snapshots and the transfer of a snapshot. The last column names any later decisi
 | | [one-log](one-log.md) | history is encoded once into pages, and the checker only transposes them | |
 | | [one-pass](one-pass.md) | what a pass of the index costs on many threads, and why stores do not encode | |
 | | [no-barrier](no-barrier.md) | the next pass is encoded beside the shards, which are recalled when a thread is idle | |
+| | [leading-half](leading-half.md) | each racer matches half at once, and the rest when it has time | |
+| | [hitches](hitches.md) | hosts that pause for a moment are waited for; what a stall sets off | |
 | | [scouts](scouts.md) | staying on time while a host is late, and catching up in one pass | |
 | | [many-watches](many-watches.md) | a thousand watches: sleeping, and shared matchers | |
 | | [deadlines](deadlines.md), [key-table](key-table.md) | every clause on the path of turns, and rows against a flat table | |

@@ -24,7 +24,6 @@ final class Membership {
 
   private final Map<String, Address> parsed = new ConcurrentHashMap<>();
   private volatile boolean hasCaughtUp;
-  private boolean added;
 
   Membership(NodeConfig config, RaftLedger ledger, StoreOwner owner) {
 
@@ -147,13 +146,7 @@ final class Membership {
     return new Member(node.toString(), zone == null ? "" : zone);
   }
 
-  /** Whether it was a member before this start. Ask once it has entered. */
-  boolean hasReturned() {
-    return !added;
-  }
-
   private void add(List<Address> nodes) {
-    added = true;
     List<Member> members = nodes.stream().map(this::asMember).toList();
     Threads.await(ledger.submit(new Command.PutMembers(members)), PATIENCE);
   }

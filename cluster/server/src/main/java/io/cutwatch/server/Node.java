@@ -292,10 +292,6 @@ public final class Node implements AutoCloseable {
 
         store.trustRevokedWhile(ledger::hearsOfCommits);
         store.followLedger();
-        if (membership.hasReturned()) {
-          standby.nodeHasRestarted();
-          standby.review(new HealthRound(peers), System.nanoTime());
-        }
         host.start();
         retainer.start();
         handover.forEach(Runnable::run);

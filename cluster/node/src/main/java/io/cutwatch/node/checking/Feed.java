@@ -2,7 +2,7 @@ package io.cutwatch.node.checking;
 
 import java.time.Duration;
 
-/** Gives a checker what its inbox holds: at once, or after a {@link Gathering}. */
+/** Gives a checker what its inbox holds: at once, or after a {@link TickWait}. */
 final class Feed {
   /** A checker puts some work off, so it needs steps with no input: fewer, the longer none came. */
   private static final long MIN_IDLE_NANOS = Duration.ofMillis(10).toNanos();
@@ -11,10 +11,10 @@ final class Feed {
 
   private final Inbox inbox;
   private final Runnable wake;
-  private final Gathering gathering;
+  private final TickWait tickWait;
 
   /** While true, the inbox will be taken soon, so history need wake nobody. */
-  private volatile boolean isGathering;
+  private volatile boolean waitsForTick;
 
   private volatile boolean hasHistory;
   private long inputNanos;
@@ -23,37 +23,37 @@ final class Feed {
   private long newsCount;
 
   Feed(Inbox inbox, Runnable wake, long nowNanos) {
-    gathering = new Gathering(nowNanos);
+    tickWait = new TickWait(nowNanos);
     this.inbox = inbox;
     this.wake = wake;
   }
 
   /** As {@link #historyCame}, for a page. */
   void pageCame(long nowNanos) {
-    gathering.pageCame(nowNanos);
+    tickWait.pageCame(nowNanos);
     historyCame();
   }
 
   /** Any thread calls this, after it has put history into the inbox. */
   void historyCame() {
     hasHistory = true;
-    if (!isGathering) {
+    if (!waitsForTick) {
       wake.run();
     }
   }
 
   /** Whether {@link #deliver} has history to give. Any thread may ask. */
   boolean isDue(long nowNanos) {
-    return hasHistory && gathering.leftNanos(nowNanos) == 0;
+    return hasHistory && tickWait.leftNanos(nowNanos) == 0;
   }
 
   void deliver(CheckSession session, long nowNanos) {
-    isGathering = gathering.leftNanos(nowNanos) > 0;
-    if (isGathering) {
+    waitsForTick = tickWait.leftNanos(nowNanos) > 0;
+    if (waitsForTick) {
       return;
     }
     hasHistory = false;
-    gathering.taken();
+    tickWait.taken();
     Inbox.Batch batch = inbox.take();
     if (batch != null) {
       inputNanos = nowNanos;
@@ -67,8 +67,8 @@ final class Feed {
 
   /** How long a checker with nothing to do may wait, unless it is woken. */
   long waitNanos(long nowNanos) {
-    return isGathering
-        ? gathering.leftNanos(nowNanos)
+    return waitsForTick
+        ? tickWait.leftNanos(nowNanos)
         : Math.max(MIN_IDLE_NANOS, Math.min(MAX_IDLE_NANOS, quietNanos(nowNanos) / 4));
   }
 
@@ -96,6 +96,6 @@ final class Feed {
 
   /** For a checker that has been closed. */
   void reset() {
-    isGathering = false;
+    waitsForTick = false;
   }
 }

@@ -54,7 +54,7 @@ public final class Plans {
 
   /**
    * How many nodes come before this one for the upkeep of a job's run. Detections wait for the
-   * first racer, and for the second if that fails, so the node after them goes first.
+   * racers, so the node after them goes first.
    */
   public int rankForUpkeep(Run run, Job job) {
     Plan plan = of(run);

@@ -52,14 +52,8 @@ public final class Standby {
   /** A keeper sits out a pause or an election, since starting over means copying it all. */
   private static final long KEEP_ON_NANOS = Duration.ofSeconds(5).toNanos();
 
-  /** A node that has restarted is cold, has copies to fetch, and may fail again. */
-  private static final long RECOVERY_NANOS = Duration.ofSeconds(30).toNanos();
-
   private enum Role {
     RACING,
-
-    /** A racer that has just restarted, and leaves the job to those that stepped in. */
-    RECOVERING,
     HANDING_OVER,
     STEPPED_IN,
     WATCHING
@@ -80,17 +74,11 @@ public final class Standby {
   private volatile Set<Job> uncovered = Set.of();
 
   private volatile Map<Job, Source> kept = Map.of();
-  private boolean restarted;
 
   public Standby(LedgerView ledger, Plans plans) {
     this.self = plans.self();
     this.ledger = ledger;
     this.plans = plans;
-  }
-
-  /** Call it just before the first review, if the node was a member before it started. */
-  public void nodeHasRestarted() {
-    restarted = true;
   }
 
   /** The checking that this node should be doing for a run. Any thread may ask. */
@@ -102,9 +90,7 @@ public final class Standby {
       unfinished.stream().filter(job -> plan.racers(job).contains(self)).forEach(jobs::add);
       decisions.forEach(
           (job, decision) -> {
-            if (decision.role() == Role.RECOVERING) {
-              jobs.remove(job);
-            } else if (unfinished.contains(job) && decision.role() != Role.WATCHING) {
+            if (unfinished.contains(job) && decision.role() != Role.WATCHING) {
               jobs.add(job);
             }
           });
@@ -145,18 +131,7 @@ public final class Standby {
           judgements.add(() -> addIfUncovered(job, round.states(job, others), nowUncovered));
         }
         if (rank < JobPlacement.RACERS) {
-          boolean recovers =
-              (restarted || last.role() == Role.RECOVERING)
-                  && nowNanos - last.agreedNanos() < RECOVERY_NANOS
-                  && run.spread().size() == 1
-                  && isCovered(job, plan, round);
-          revised.put(
-              job,
-              recovers
-                  ? new Decision(Role.RECOVERING, last.agreedNanos(), false)
-                  : new Decision(Role.RACING, nowNanos, false));
-        } else if (last.role() == Role.RECOVERING) {
-          revised.put(job, new Decision(Role.WATCHING, nowNanos, false));
+          revised.put(job, new Decision(Role.RACING, nowNanos, false));
         } else if (isDue(last, rank - JobPlacement.RACERS, nowNanos)) {
           round.expect(plan.racers(job));
           judgements.add(
@@ -178,7 +153,6 @@ public final class Standby {
     }
     judgements.forEach(Runnable::run);
     boolean changed = !roles(revised).equals(roles(decisions)) || !nowUncovered.equals(uncovered);
-    restarted = false;
     decisions = revised;
     uncovered = nowUncovered;
     kept = nowKept;
@@ -268,7 +242,7 @@ public final class Standby {
               Role.WATCHING,
               ownJobs(run).isEmpty() ? STEP_OUT_NANOS : HAND_OVER_NANOS,
               nowNanos);
-      case RACING, RECOVERING, HANDING_OVER ->
+      case RACING, HANDING_OVER ->
           move(
               last,
               Role.HANDING_OVER,
@@ -277,17 +251,6 @@ public final class Standby {
               HAND_OVER_NANOS,
               nowNanos);
     };
-  }
-
-  /** Whether two others keep up with the job, each from a snapshot of its own. */
-  private boolean isCovered(Job job, Plan plan, HealthRound round) {
-    List<Address> others =
-        plan.ranking(job).stream().limit(Plans.LIKELY).filter(node -> !node.equals(self)).toList();
-    return round.checkers(job, others).entrySet().stream()
-            .filter(each -> !each.getValue().borrowing())
-            .filter(each -> HealthRound.state(round.of(each.getKey()), job) == NodeState.KEEPING_UP)
-            .count()
-        >= JobPlacement.RACERS;
   }
 
   /** Such a racer would be lost along with its lender, which may even be this node. */

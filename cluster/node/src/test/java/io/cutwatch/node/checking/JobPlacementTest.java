@@ -16,7 +16,6 @@ import io.cutwatch.node.peers.NodeHealth;
 import io.cutwatch.wire.Address;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -135,9 +134,7 @@ class JobPlacementTest {
   }
 
   private List<Lead> leads(int... ranks) {
-    return Arrays.stream(ranks)
-        .mapToObj(rank -> standbys.get(ranked.get(rank)).leadOf(WHOLE))
-        .toList();
+    return IntStream.of(ranks).mapToObj(i -> standbys.get(ranked.get(i)).leadOf(WHOLE)).toList();
   }
 
   @Test
@@ -214,25 +211,20 @@ class JobPlacementTest {
     assertThat(plan().racers(WHOLE)).isEqualTo(ranked.subList(0, 2));
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aRestartedRacerLeavesItsShareToOthersForHalfAMinuteUnlessOneFails(boolean partnerFails) {
+  @Test
+  void aRestartedRacerChecksAtOnceAndItsPartnerLeadsAllUntilItKeepsUp() {
     Address racer = ranked.get(0);
     down.add(racer);
     pass(5);
     down.clear();
-    var restarted = new Standby(ledger.view(), new Plans(racer, ledger.view(), () -> members));
-    restarted.nodeHasRestarted();
-    standbys.put(racer, restarted);
-    assertThat(checkersAfter(25)).containsExactly(1, 2);
+    standbys.put(racer, new Standby(ledger.view(), new Plans(racer, ledger.view(), () -> members)));
+    behind = (node, job) -> node.equals(racer);
+    assertThat(checkersAfter(25)).containsExactly(0, 1, 2);
     assertThat(leads(1)).containsExactly(Lead.ALL);
 
-    if (partnerFails) {
-      down.add(ranked.get(1));
-    }
-    assertThat(checkersAfter(partnerFails ? 1 : 6)).startsWith(0);
-    down.clear();
-    assertThat(checkersAfter(60)).containsExactly(0, 1);
+    behind = (node, job) -> false;
+    assertThat(checkersAfter(20)).containsExactly(0, 1);
+    assertThat(leads(0, 1)).containsExactly(Lead.EVEN, Lead.ODD);
   }
 
   @ParameterizedTest

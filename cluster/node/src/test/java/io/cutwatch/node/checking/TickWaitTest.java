@@ -6,7 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-class GatheringTest {
+class TickWaitTest {
   private static final long MILLI = 1_000_000;
   private static final int TICK_MILLIS = 50;
 
@@ -27,7 +27,7 @@ class GatheringTest {
 
   /** The milliseconds of the tenth tick at which a racer takes pages. */
   private static List<Integer> takesInATick(int pagesEachMilli, int millisWithPages) {
-    var gathering = new Gathering(0);
+    var tickWait = new TickWait(0);
     List<Integer> takes = new ArrayList<>();
     for (long tick = 0; tick < 10; tick++) {
       takes.clear();
@@ -35,11 +35,11 @@ class GatheringTest {
       for (int milli = 0; milli < TICK_MILLIS; milli++) {
         long nowNanos = (tick * TICK_MILLIS + milli) * MILLI;
         for (int page = 0; milli < millisWithPages && page < pagesEachMilli; page++) {
-          gathering.pageCame(nowNanos);
+          tickWait.pageCame(nowNanos);
           waiting = true;
         }
-        if (waiting && gathering.leftNanos(nowNanos) == 0) {
-          gathering.taken();
+        if (waiting && tickWait.leftNanos(nowNanos) == 0) {
+          tickWait.taken();
           takes.add(milli);
           waiting = false;
         }

@@ -3,11 +3,11 @@ package io.cutwatch.node.checking;
 import java.time.Duration;
 
 /**
- * Says how long the first racer waits for more pages. Those of hundreds of hosts trickle in over
- * much of a tick, and a step has a cost for each process and watch however little it reads. Fewer
- * hosts' pages come together anyway, and do not wait. See journal/one-way-in.md.
+ * Says how long a checker waits for more pages. Those of hundreds of hosts trickle in over much of
+ * a tick, and a step has a cost for each process and watch however little it reads. Fewer hosts'
+ * pages come together anyway, and do not wait. See journal/one-way-in.md.
  */
-final class Gathering {
+final class TickWait {
   private static final long PAUSE_NANOS = Duration.ofMillis(3).toNanos();
   private static final long LONGEST_NANOS = Duration.ofMillis(15).toNanos();
   private static final long PERIOD_NANOS = Duration.ofMillis(200).toNanos();
@@ -23,7 +23,7 @@ final class Gathering {
   private long firstPageNanos;
   private long lastPageNanos;
 
-  Gathering(long nowNanos) {
+  TickWait(long nowNanos) {
     periodStartNanos = nowNanos;
   }
 
