@@ -45,6 +45,7 @@ final class WatchedRun implements AutoCloseable {
   private final Layout layout;
   private final Stages stages = new Stages();
   private @Nullable Subscription live;
+  private boolean awaitsRoster;
 
   WatchedRun(Rig rig, Service service, Workload workload) {
     this.rig = rig;
@@ -64,7 +65,10 @@ final class WatchedRun implements AutoCloseable {
     layout
         .watches()
         .forEach((watch, condition) -> specs.add(new WatchSpec(watch, condition, null)));
-    List<String> roster = layout.grows() ? null : layout.roster();
+    // ALL holds trimming back until the roster is known. Later processes are checked without being
+    // on it.
+    awaitsRoster = layout.grows() && setup.retention() == null;
+    List<String> roster = awaitsRoster ? null : layout.roster();
     debugger.startRun(
         name,
         new RunStart(roster, rig.shippers(), specs, true)
@@ -107,7 +111,7 @@ final class WatchedRun implements AutoCloseable {
   void finish() {
     List<String> roster = new ArrayList<>(layout.roster());
     roster.addAll(scorecard.latecomers());
-    boolean rosterIsKnown = live != null && !layout.grows();
+    boolean rosterIsKnown = live != null && !awaitsRoster;
     debugger.finishRun(name, RunFinish.of(rosterIsKnown ? null : roster));
   }
 
