@@ -199,6 +199,9 @@ class _Opener:
         with _closed_on_failure(lock):
             self._check_unfinished()
             spool_layout.restore(predecessor.path, self.direct)
+            if not predecessor.path.exists():  # Its shipper has just discarded it, so it is passed over.
+                lock.close()
+                return Owner.ALIVE
             file = self._take(predecessor.path, lock)
             recorder = self._recorder(predecessor.history, file, _wall_micros, inherits)
             if inherits:

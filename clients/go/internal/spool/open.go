@@ -154,6 +154,8 @@ func (o *opener) restart(dead predecessor, unborn bool, as role) (life, error) {
 	switch {
 	case err != nil:
 		return life{}, err
+	case lock != nil && !exists(dead.path) && !exists(archived(dead.path)):
+		lock.close() // Its shipper has just discarded it, so it is passed over.
 	case lock != nil:
 		return o.beginLife(dead.path, lock, unborn, restore)
 	case dead.giveUp(owner):

@@ -84,6 +84,10 @@ class Opener {
       this.#seal(file, lock);
       lock = WriterLock.acquire(file, role);
     }
+    if (lock instanceof WriterLock && attempt(() => readHeader(file) ?? "discarded") === "discarded") {
+      lock.close(); // Its shipper has just discarded it, so it is passed over.
+      return "lives";
+    }
     if (lock instanceof WriterLock) {
       return this.#beginLife(file, lock, unborn, () => restore(file));
     }

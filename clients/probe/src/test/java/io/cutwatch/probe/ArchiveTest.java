@@ -51,6 +51,23 @@ class ArchiveTest {
   }
 
   @Test
+  void aDiscardedSpoolLeavesNoFileAndItsRestartBeginsANewHistory() throws IOException {
+    Shipment.probe(root, "a", StampKind.DIRECT).open().close();
+    SpoolEntry entry = Shipment.histories(root).get(0);
+    var history = new ByteArrayOutputStream();
+    shipAndArchive(entry, history);
+
+    assertThat(entry.discardArchived(history.size() - 1)).as("with another length").isFalse();
+    assertThat(entry.discardArchived(history.size())).isTrue();
+
+    try (var files = Files.walk(root)) {
+      assertThat(files).noneMatch(file -> file.getFileName().toString().contains(".spool"));
+    }
+    Shipment.probe(root, "a", StampKind.DIRECT).open().close();
+    assertThat(Shipment.histories(root)).hasSize(1).doesNotContain(entry);
+  }
+
+  @Test
   void aSpoolThatOnlyAnOlderProbeHasHadStays() throws IOException {
     Shipment.probe(root, "a", StampKind.DIRECT).open().close();
     SpoolEntry entry = Shipment.histories(root).get(0);

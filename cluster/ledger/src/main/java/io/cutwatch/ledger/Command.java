@@ -10,6 +10,7 @@ import io.cutwatch.model.ClockJump;
 import io.cutwatch.model.Clocks;
 import io.cutwatch.model.Conclusion;
 import io.cutwatch.model.Detection;
+import io.cutwatch.model.Pause;
 import io.cutwatch.model.Projects;
 import io.cutwatch.model.RunEnding;
 import io.cutwatch.model.RunFacts;
@@ -66,6 +67,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Command.KeepEvidence.class),
   @JsonSubTypes.Type(Command.KeepAllEvidence.class),
   @JsonSubTypes.Type(Command.Trim.class),
+  @JsonSubTypes.Type(Command.SetPause.class),
   @JsonSubTypes.Type(Command.AskToDiscard.class),
   @JsonSubTypes.Type(Command.Discarded.class),
   @JsonSubTypes.Type(Command.PutMember.class),
@@ -108,28 +110,6 @@ public sealed interface Command {
       @JsonSetter(nulls = Nulls.AS_EMPTY) String project,
       @Nullable Integer delayBudgetMillis)
       implements Command {
-    public StartRun(
-        String run,
-        @Nullable List<String> roster,
-        List<String> hosts,
-        List<WatchSpec> watches,
-        long nowMicros,
-        boolean onlyTheseHosts,
-        @Nullable Long retainMillis,
-        @Nullable Long clockToleranceMicros,
-        String project) {
-      this(
-          run,
-          roster,
-          hosts,
-          watches,
-          nowMicros,
-          onlyTheseHosts,
-          retainMillis,
-          clockToleranceMicros,
-          project,
-          null);
-    }
 
     public StartRun(
         String run,
@@ -148,7 +128,8 @@ public sealed interface Command {
           onlyTheseHosts,
           retainMillis,
           null,
-          Projects.NONE);
+          Projects.NONE,
+          null);
     }
 
     public StartRun(
@@ -515,6 +496,9 @@ public sealed interface Command {
   /** Begins a round of the run's {@code Clearance}, for these packed lengths of whole histories. */
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
   record AskToDiscard(String run, byte[] lengths) implements OfRetention {}
+
+  /** Begins a pause, unless the run has one. Null ends it. */
+  record SetPause(String run, @Nullable Pause pause) implements OfRetention {}
 
   /** As {@code HostRequest.Discarded}. */
   @SuppressWarnings("ArrayRecordComponent") // Never compared.

@@ -77,6 +77,7 @@ public final class DataPath {
     List<ClusterView.Run> runs = new ArrayList<>();
     for (Run run : ledger.runs()) {
       boolean finished = run.facts().finished();
+      Retention retention = run.retention();
       runs.add(
           new ClusterView.Run(
               run.name(),
@@ -88,7 +89,8 @@ public final class DataPath {
               run.rollCall().number(),
               run.project(),
               run.delayBudgetMillis(),
-              ledger.clearance(run.name())));
+              ledger.clearance(run.name()),
+              finished || retention == null ? null : retention.pause()));
     }
     for (String run : ledger.deletedRuns()) {
       runs.add(new ClusterView.Run(run, RunState.DELETED, List.of()));

@@ -208,9 +208,7 @@ public final class LedgerState implements LedgerView {
 
     } else if (command instanceof Command.OfRetention change) {
       catalog.run(change.run()).changeRetention(change, bases);
-      if (command instanceof Command.CommitBase
-          || command instanceof Command.Trim
-          || command instanceof Command.AskToDiscard) {
+      if (RetentionRecord.isNews(change)) {
         news.add(listener -> listener.runChanged(change.run()));
       }
     } else if (!(command instanceof Command.Done)) {

@@ -1,6 +1,8 @@
 package io.cutwatch.ledger;
 
+import io.cutwatch.model.Pause;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How much history a run keeps, and where checking can start.
@@ -8,7 +10,8 @@ import java.util.List;
  * @param bases oldest first, and never empty. History before the first has been trimmed
  * @param evidenceBytes of all the run's {@link Evidence}
  */
-public record Retention(long retainMillis, List<StoredBase> bases, long evidenceBytes) {
+public record Retention(
+    long retainMillis, List<StoredBase> bases, long evidenceBytes, @Nullable Pause pause) {
   /** A shorter retention would leave no time to make a base. */
   public static final long MIN_MILLIS = 1_000;
 

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.cutwatch.ledger.Retention.StoredBase;
 import io.cutwatch.model.BadInputException;
+import io.cutwatch.model.Pause;
 import io.cutwatch.wire.HistoryLength;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -41,6 +42,7 @@ final class RetentionRecord {
   private final Map<Long, Long> open = new TreeMap<>();
 
   private long evidenceBytes;
+  private @Nullable Pause pause;
 
   /** Versions before 9 lack it. */
   final EndedHistories ended = new EndedHistories();
@@ -64,6 +66,13 @@ final class RetentionRecord {
     return record;
   }
 
+  /** Whether the run's listeners must hear of it. */
+  static boolean isNews(Command.OfRetention command) {
+    return !(command instanceof Command.PutBasePiece
+        || command instanceof Command.KeepEvidence
+        || command instanceof Command.KeepAllEvidence);
+  }
+
   void change(Command.OfRetention command, RunRecord run, BaseTable table) {
     Run now = run.toRun();
     require(!now.facts().finished(), "the run is finished");
@@ -71,6 +80,8 @@ final class RetentionRecord {
       put(piece, run.id, table);
     } else if (command instanceof Command.CommitBase commit) {
       commit(commit, now, run.id, table);
+    } else if (command instanceof Command.SetPause set) {
+      pause = pause == null || set.pause() == null ? set.pause() : pause;
     } else if (command instanceof Command.AskToDiscard ask) {
       ended.ask(HistoryLength.unpack(ask.lengths()), run.listed());
     } else if (command instanceof Command.KeepEvidence keep) {
@@ -170,6 +181,6 @@ final class RetentionRecord {
   }
 
   Retention toRetention() {
-    return new Retention(retainMillis, List.copyOf(bases), evidenceBytes);
+    return new Retention(retainMillis, List.copyOf(bases), evidenceBytes, pause);
   }
 }

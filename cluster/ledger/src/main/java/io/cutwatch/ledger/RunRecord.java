@@ -346,12 +346,14 @@ final class RunRecord {
     }
   }
 
-  /** Without the forgotten histories. A process that has drawn the id of one was never checked. */
+  /** Without the forgotten histories. Among millions, a process may draw another's id. */
   private List<Listed> remembered(List<Listed> histories, ForgottenHistories forgotten) {
     histories.stream()
-        .filter(forgotten::collidesWith)
-        .forEach(
-            each -> lose(new Loss(null, each.process(), "it drew the id of a forgotten process")));
+        .filter(
+            each ->
+                forgotten.collidesWith(each)
+                    || !listed.getOrDefault(each.history(), each).process().equals(each.process()))
+        .forEach(each -> lose(new Loss(null, each.process(), "it drew another process's id")));
     return histories.stream().filter(each -> !forgotten.has(each.history())).toList();
   }
 

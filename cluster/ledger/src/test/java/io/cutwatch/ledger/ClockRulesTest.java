@@ -33,7 +33,7 @@ class ClockRulesTest {
 
   @BeforeEach
   void start() {
-    commit(new Command.StartRun("r", null, HOSTS, List.of(), 1, true, null, 5_000L, ""));
+    commit(new Command.StartRun("r", null, HOSTS, List.of(), 1, true, null, 5_000L, "", null));
   }
 
   @Test
@@ -50,7 +50,7 @@ class ClockRulesTest {
   void replayingAnOlderLogAddsNoHostThatItsSnapshotLacks() {
     commit(new Command.RegisterHost("gone"));
     commit(new Command.StartRun("old", null, List.of(), List.of(), 1));
-    commit(new Command.StartRun("new", null, List.of(), List.of(), 1, false, null, 0L, ""));
+    commit(new Command.StartRun("new", null, List.of(), List.of(), 1, false, null, 0L, "", null));
     commit(new Command.RetireHost("gone", 0, null, false));
 
     assertThat(state.coveredHosts("old")).isNull();

@@ -262,7 +262,8 @@ class HandoverRulesTest {
     commit(new Command.DeleteRun(RUN));
     commit(new Command.RetireHost("host", SPOOL, List.of(), false));
     commit(
-        new Command.StartRun("second", null, List.of("named"), List.of(), 1, only, null, 1L, ""));
+        new Command.StartRun(
+            "second", null, List.of("named"), List.of(), 1, only, null, 1L, "", null));
     beginLeave("c");
     assertThat(state.handover().knowsLengthsOn("c")).isTrue();
 
@@ -280,7 +281,8 @@ class HandoverRulesTest {
     commit(new Command.DeleteRun(RUN));
     commit(new Command.RetireHost("host", SPOOL, List.of(), false));
     commit(
-        new Command.StartRun("played", null, List.of(host), List.of(), 1, true, null, 1L, project));
+        new Command.StartRun(
+            "played", null, List.of(host), List.of(), 1, true, null, 1L, project, null));
     beginLeave("c");
 
     assertThat(state.handover().knowsLengthsOn("c")).isFalse();
@@ -295,7 +297,7 @@ class HandoverRulesTest {
     commit(new Command.RetireHost("host", SPOOL, List.of(), false));
     commit(
         new Command.StartRun(
-            "second", null, List.of("trace-db"), List.of(), 1, true, null, 1L, ""));
+            "second", null, List.of("trace-db"), List.of(), 1, true, null, 1L, "", null));
     beginLeave("c");
 
     assertThat(state.handover().knowsLengthsOn("c")).isTrue();

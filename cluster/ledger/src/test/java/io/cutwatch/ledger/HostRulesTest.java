@@ -146,7 +146,7 @@ class HostRulesTest {
       restored.apply(
           UUID.randomUUID(),
           new Command.StartRun(
-              "in " + project, null, List.of(), List.of(), 1, false, null, 0L, project));
+              "in " + project, null, List.of(), List.of(), 1, false, null, 0L, project, null));
     }
 
     assertThat(restored.awaitedHosts("in pay")).containsExactly(new HostId("pay/h", 1));

@@ -25,12 +25,12 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A run's history is larger than its node's disk. */
 @Tag("root")
 class HistoryFillsDiskTest {
   private static final int NOTES = 80_000;
+  private static final int NOTES_AT_ONCE = 1_000;
   private static final int QUERIES = 2_000;
   private static final int FLOOD_KEYS = 5_000;
   private static final long NEARLY_FULL = 36 << 20;
@@ -66,25 +66,35 @@ class HistoryFillsDiskTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a full store takes no page, and only that page would let a trim make room",
-      withExceptions = AssertionError.class)
-  void historyThatWouldLetItBeTrimmedIsStillTaken() throws InterruptedException {
+  void aRunThatCannotBeTrimmedWaitsInItsSpoolsAndStopsNoOther() throws InterruptedException {
     try (var cluster = new TestCluster(root, 1, null)) {
       cluster.startShipper();
-      var watch = new WatchSpec("w", "busy@a AND busy@b", null);
+      var watches =
+          List.of(
+              new WatchSpec("w", "busy@a AND busy@b", null), new WatchSpec("end", "last@a", null));
       cluster.client.startRun(
           "r",
-          new RunStart(List.of("a", "b"), List.of(), List.of(watch))
-              .retaining(Duration.ofSeconds(1)));
-      try (Probe late = cluster.probe("r", "b")) {
+          new RunStart(List.of("a", "b"), List.of(), watches).retaining(Duration.ofSeconds(1)));
+      try (Probe late = cluster.probe("r", "b");
+          Probe flooder = cluster.probe("r", "a")) {
         Flag awaited = late.flag("busy");
-        flood(cluster, "r", NOTES);
-        awaitFullStore(cluster);
-        Thread.sleep(10_000); // Long enough for the flood to take what spent files give back.
-        awaited.set(true);
+        Flag last = flooder.flag("last");
+        for (int part = 0; part < NOTES / NOTES_AT_ONCE; part++) {
+          blink(flooder, NOTES_AT_ONCE);
+          Thread.sleep(200); // A node must have time to see its disk fill.
+        }
+        last.set(true);
+        eventually(
+            "the run is paused",
+            () -> cluster.client.status().toString().contains("waits in the spools"));
 
-        eventually("the match is found", () -> cluster.client.runs().get(0).detections() > 0);
+        play(cluster, "other", 1);
+        assertThat(cluster.finalReport("other").watches().get(0).detectionCount()).isOne();
+
+        awaited.set(true);
+        eventually(
+            "the match is found, and the rest is checked",
+            () -> cluster.client.report("r", 0).lastSequence() == 2);
       }
     }
   }
@@ -149,12 +159,16 @@ class HistoryFillsDiskTest {
 
   private static void flood(TestCluster cluster, String run, int notes) {
     try (Probe probe = cluster.probe(run, "a")) {
-      Flag busy = probe.flag("busy");
-      for (int i = 0; i < notes; i++) {
-        busy.set(true, i + "x".repeat(900));
-        busy.set(false);
-      }
+      blink(probe, notes);
       probe.flag("last").set(true);
+    }
+  }
+
+  private static void blink(Probe probe, int notes) {
+    Flag busy = probe.flag("busy");
+    for (int i = 0; i < notes; i++) {
+      busy.set(true, i + "x".repeat(900));
+      busy.set(false);
     }
   }
 

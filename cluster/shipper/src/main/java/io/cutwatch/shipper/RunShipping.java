@@ -1,5 +1,6 @@
 package io.cutwatch.shipper;
 
+import io.cutwatch.model.Pause;
 import io.cutwatch.model.RunFacts;
 import io.cutwatch.wire.Clearance;
 import io.cutwatch.wire.ClusterView;
@@ -40,6 +41,7 @@ final class RunShipping {
   private final Spools.Run spools;
   private final Dispatcher dispatcher;
   private final Archiver archiver;
+  private final Allowances allowances = new Allowances();
   private final Discarder discarder;
   private final SpoolClocks clocks;
   private final Map<Long, Shipment> shipments = new LinkedHashMap<>();
@@ -174,6 +176,7 @@ final class RunShipping {
       shipment.wasDeliveredAt(end);
     }
     shipments.put(id, shipment);
+    allowances.opened(shipment);
     openedAtMillis = dispatcher.clock.millis();
     if (!shipment.isOfEarlierBoot()) {
       dispatcher.clockWatch.spoolOpened(dispatcher.views.run(name), spool.creation());
@@ -238,6 +241,11 @@ final class RunShipping {
    * Takes the next step towards the end of its histories. {@code checks}: of their processes too.
    */
   void tend(boolean checks) throws IOException {
+    ClusterView.Run run = dispatcher.views.run(name);
+    Pause pause = run == null ? null : run.pause();
+    allowances.review(
+        pause != null && !pause.lateHosts().contains(dispatcher.registration.id().name()),
+        shipments.values());
     if (checks) {
       checkQuietProcesses();
     }

@@ -23,6 +23,9 @@ final class Shipment {
   /** When the process was last known to be alive, with a history no longer than {@link #length}. */
   long aliveMicros;
 
+  /** No later byte is shipped for now. */
+  long limit = Long.MAX_VALUE;
+
   /** The length that the ledger has been asked to list as delivered, or -1. */
   long listedLength = -1;
 
@@ -162,10 +165,10 @@ final class Shipment {
   /** Adds its new bytes and sighting, if it has any, and returns whether some bytes did not fit. */
   boolean addPiece(PageBuilder page, int maxBytes) throws IOException {
     long sighting = Math.max(aliveMicros, downMicros);
-    if (paged == length && (pagedSighting == sighting || length == 0)) {
+    if (paged == length ? pagedSighting == sighting || length == 0 : unpaged() == 0) {
       return false;
     }
-    int count = (int) Math.min(maxBytes, length - paged);
+    int count = (int) Math.min(maxBytes, unpaged());
     lackOfBytes = null;
     try {
       spool.read(paged, page.room(count), page.position(), count);
@@ -177,7 +180,7 @@ final class Shipment {
     page.add(id, paged, count, more ? 0 : sighting);
     paged += count;
     pagedSighting = more ? pagedSighting : sighting;
-    return more;
+    return unpaged() > 0;
   }
 
   void confirm(long upTo) {
@@ -193,8 +196,9 @@ final class Shipment {
     return paged;
   }
 
+  /** As far as it may be shipped. */
   long unpaged() {
-    return length - paged;
+    return Math.min(length, limit) - paged;
   }
 
   /** Frees the bytes that are confirmed. */

@@ -64,7 +64,8 @@ abstract class ClockFixture {
 
   ClockFixture() {
     long tolerance = RUN.clockToleranceMicros();
-    commit(new Command.StartRun("r", null, List.of(), List.of(), 1, false, null, tolerance, ""));
+    commit(
+        new Command.StartRun("r", null, List.of(), List.of(), 1, false, null, tolerance, "", null));
   }
 
   void commit(Command command) {

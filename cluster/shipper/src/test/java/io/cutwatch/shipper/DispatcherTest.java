@@ -125,7 +125,8 @@ class DispatcherTest implements Clock {
             0,
             "",
             budget,
-            Clearance.NONE);
+            Clearance.NONE,
+            null);
     for (String name : STORES) {
       from(name, new Message.Welcome("cluster", name));
       from(name, new Message.View(new ClusterView("cluster", 1, members, List.of(run))));

@@ -136,7 +136,8 @@ final class TestCluster implements AutoCloseable {
                 0,
                 "",
                 DelayBudget.DEFAULT_MILLIS,
-                Clearance.NONE));
+                Clearance.NONE,
+                null));
     publish();
   }
 

@@ -47,7 +47,8 @@ final class HostViews {
                   run.rollCall(),
                   project,
                   run.delayBudgetMillis(),
-                  run.clearance().only(host)));
+                  run.clearance().only(host),
+                  run.pause()));
     }
     List<HostId> hosts = registered.getOrDefault(host, List.of());
     return new ClusterView(

@@ -2,6 +2,7 @@ package io.cutwatch.wire;
 
 import io.cutwatch.model.Clocks;
 import io.cutwatch.model.DelayBudget;
+import io.cutwatch.model.Pause;
 import io.cutwatch.model.Projects;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -74,7 +75,8 @@ public record ClusterView(
       long rollCall,
       String project,
       int delayBudgetMillis,
-      Clearance clearance) {
+      Clearance clearance,
+      @Nullable Pause pause) {
     /** The ledger keeps only the name of a deleted run. */
     public static final long UNKNOWN_START = 0;
 
@@ -93,7 +95,8 @@ public record ClusterView(
           0,
           Projects.NONE,
           DelayBudget.DEFAULT_MILLIS,
-          Clearance.NONE);
+          Clearance.NONE,
+          null);
     }
 
     /** Whether a later view can have this in its place, with no restore in between. */

@@ -1,6 +1,7 @@
 package io.cutwatch.wire;
 
 import io.cutwatch.model.DelayBudget;
+import io.cutwatch.model.Pause;
 import io.cutwatch.model.RunFacts;
 import io.cutwatch.wire.ClusterView.RunState;
 import io.cutwatch.wire.Message.Pages.Handling;
@@ -192,7 +193,8 @@ public final class MessageReader {
         in.length(),
         in.text(),
         Math.max(DelayBudget.LEAST_MILLIS, in.upTo(DelayBudget.MOST_MILLIS)),
-        clearance());
+        clearance(),
+        in.flag() ? new Pause(in.text(), in.list(in::text)) : null);
   }
 
   private Clearance clearance() {

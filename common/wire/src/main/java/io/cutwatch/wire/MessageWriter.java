@@ -1,5 +1,7 @@
 package io.cutwatch.wire;
 
+import io.cutwatch.model.Pause;
+
 /**
  * Encodes a message: its type, then its fields in order. Within a list, a wall time is the
  * difference from the one before.
@@ -130,6 +132,11 @@ public final class MessageWriter {
     out.list(
         run.clearance().byHost().entrySet(),
         own -> out.text(own.getKey()).bytes(HistoryLength.pack(own.getValue())));
+    Pause pause = run.pause();
+    out.flag(pause != null);
+    if (pause != null) {
+      out.text(pause.node()).list(pause.lateHosts(), out::text);
+    }
   }
 
   private Encoder host(HostId host) {

@@ -8,6 +8,7 @@ import io.cutwatch.model.ClockOffset;
 import io.cutwatch.model.ClockSettings;
 import io.cutwatch.model.ClockSettings.Sighting;
 import io.cutwatch.model.Clocks;
+import io.cutwatch.model.Pause;
 import io.cutwatch.model.Pieces;
 import io.cutwatch.model.RunFacts;
 import io.cutwatch.wire.ClusterView.RunState;
@@ -70,7 +71,8 @@ class MessageCodecTest {
                           3,
                           "pay",
                           40,
-                          new Clearance(6, Map.of("h", List.of(new HistoryLength(2, 0, 7)))))),
+                          new Clearance(6, Map.of("h", List.of(new HistoryLength(2, 0, 7)))),
+                          new Pause("n1", List.of("late")))),
                   List.of(HOST))),
           new Message.Pages(List.of(new Stretch(STREAM, 3, 5, List.of(PAGE, PAGE))), NOW, 4),
           new Message.Positions(List.of(new Message.Position(STREAM, 10, 200))),

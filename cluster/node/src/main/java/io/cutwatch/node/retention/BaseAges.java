@@ -77,7 +77,8 @@ final class BaseAges {
   /** One that has just been reviewed, with each base dated by when this node first saw it. */
   Retention bySteadyClock(Retention retention) {
     List<StoredBase> dated = retention.bases().stream().map(this::redated).toList();
-    return new Retention(retention.retainMillis(), dated, retention.evidenceBytes());
+    return new Retention(
+        retention.retainMillis(), dated, retention.evidenceBytes(), retention.pause());
   }
 
   private StoredBase redated(StoredBase base) {

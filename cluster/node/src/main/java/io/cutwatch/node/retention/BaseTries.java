@@ -5,28 +5,15 @@ import io.cutwatch.ledger.Retention;
 import io.cutwatch.ledger.Run;
 import io.cutwatch.node.checking.Split;
 import io.cutwatch.node.peers.Job;
-import io.cutwatch.node.peers.Peer;
-import io.cutwatch.store.StoreStatus;
-import io.cutwatch.wire.HostId;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
-import java.util.concurrent.Executor;
-import java.util.concurrent.locks.Lock;
 
 /** This node's tries at a run's next base, one at a time. Times are by the steady clock. */
-final class BaseTries {
+final class BaseTries extends Tries {
   private static final int TRIES_PER_RETENTION = 8;
 
   /** A checker that could not say what it needs is mostly about to start. */
   private static final long ASK_AGAIN_MICROS = 2_000_000;
 
-  private final Retainer.Parts parts;
-  private final Executor background;
-  private final Lock turn;
-  private final Claims claims;
-  private final Activity activity;
-  private final Precedence precedence;
   private volatile long notBeforeMicros = Long.MIN_VALUE;
   private volatile boolean making;
   private volatile boolean hostWasAway;
@@ -40,14 +27,8 @@ final class BaseTries {
     static final Held NOTHING = new Held(0, 0, List.of());
   }
 
-  BaseTries(
-      Retainer.Parts parts, Executor background, Lock turn, Claims claims, Activity activity) {
-    this.parts = parts;
-    this.background = background;
-    this.turn = turn;
-    this.claims = claims;
-    this.activity = activity;
-    precedence = new Precedence(parts);
+  BaseTries(Shared shared) {
+    super(shared);
   }
 
   /** A base is due. {@code first} says that no other node comes before this one. */
@@ -96,7 +77,7 @@ final class BaseTries {
     long wallMicros = parts.scheduler().wallMicros();
     try {
       // One that was away at the last try may still be shipping what it had.
-      boolean away = hasHostAway(run);
+      boolean away = !AwayHosts.of(parts, run.name()).isEmpty();
       var compaction =
           new Compaction(
               parts,
@@ -130,19 +111,6 @@ final class BaseTries {
       failed = !answered;
       making = false;
     }
-  }
-
-  private boolean hasHostAway(Run run) {
-    List<StoreStatus.Host> connected =
-        parts.peers().ask(parts.peers().addresses(), Peer::inventory).values().stream()
-            .flatMap(inventory -> inventory.hosts().stream())
-            .toList();
-    Set<HostId> heard = new HashSet<>();
-    for (StoreStatus.Host host : connected) {
-      heard.add(HostId.named(host.host()));
-      host.spoolIds().forEach(spool -> heard.add(new HostId(host.host(), spool)));
-    }
-    return !heard.containsAll(parts.ledger().view().awaitedHosts(run.name()));
   }
 
   /** What keeps history that is older than the last base should have been. */

@@ -6,6 +6,7 @@ import io.cutwatch.ledger.Run;
 import io.cutwatch.node.checking.Split;
 import io.cutwatch.node.histories.Bases;
 import io.cutwatch.node.peers.Peer;
+import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.locks.Lock;
 import java.util.stream.Stream;
@@ -21,6 +22,7 @@ final class RunRetainer {
   private final Retainer.Parts parts;
   private final BaseAges ages;
   private final Claims claims;
+  private final Pauser pauser;
   private final LastingHoles holes;
   private final Activity activity;
   private final BaseTries bases;
@@ -30,6 +32,7 @@ final class RunRetainer {
   private final double reluctance;
 
   private long trimmedTo;
+  private Map<Long, Long> starts = Map.of();
   private long generation;
 
   RunRetainer(Retainer.Parts parts, Executor background, Lock turn, BaseAges ages) {
@@ -38,9 +41,11 @@ final class RunRetainer {
     reluctance = parts.scheduler().random().nextDouble(0.5, 0.75);
     holes = new LastingHoles(parts, background);
     claims = new Claims(parts.ledger());
+    pauser = new Pauser(parts, background);
     activity = new Activity(parts);
-    bases = new BaseTries(parts, background, turn, claims, activity);
-    trims = new Trims(parts, background, turn, claims, activity);
+    var shared = new Tries.Shared(parts, background, turn, claims, activity);
+    bases = new BaseTries(shared);
+    trims = new Trims(shared);
   }
 
   /** {@code nowMicros} is by the steady clock. */
@@ -52,7 +57,8 @@ final class RunRetainer {
         generation = oldest.generation();
         parts.store().forget(run.name(), oldest.forgotten()::has);
       }
-      parts.store().trim(run.name(), oldest.offsets());
+      starts = oldest.offsets();
+      parts.store().trim(run.name(), starts);
       trimmedTo = retention.oldest().number();
     }
     if (run.facts().finished()) {
@@ -76,6 +82,7 @@ final class RunRetainer {
     if (!latecomer) {
       trims.trimIfDue(run, retention, dated, lastClaimant, nowMicros, waitMicros);
     }
+    pauser.review(run.name(), retention.pause(), starts);
   }
 
   /** From half the retention to all of it. Much of what a base costs is the same at any spacing. */
@@ -88,7 +95,11 @@ final class RunRetainer {
 
   Peer.Upkeep upkeep(Retention retention) {
     return new Peer.Upkeep(
-        Stream.concat(Stream.ofNullable(trims.hold(retention)), bases.holds(retention).stream())
+        Stream.of(
+                Pauser.hold(retention),
+                Stream.ofNullable(trims.hold(retention)),
+                bases.holds(retention).stream())
+            .flatMap(holds -> holds)
             .toList(),
         (bases.isWorking() || trims.isWorking(retention)) && activity.isRecent());
   }

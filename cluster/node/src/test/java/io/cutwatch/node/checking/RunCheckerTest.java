@@ -62,7 +62,8 @@ class RunCheckerTest extends RunCheckerFixture {
     ledger
         .real
         .submit(
-            new Command.StartRun("set", List.of("a"), List.of(), watches, 0, false, null, 0L, ""))
+            new Command.StartRun(
+                "set", List.of("a"), List.of(), watches, 0, false, null, 0L, "", null))
         .join();
     RunChecker lagging = open("set", true);
     time.settle();

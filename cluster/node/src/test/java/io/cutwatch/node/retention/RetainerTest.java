@@ -45,7 +45,14 @@ class RetainerTest {
   private int tries;
   private boolean otherWorks;
   private NodeHealth health =
-      new NodeHealth(null, 0, 0, null, List.of(), List.of(), NodeHealth.Cores.UNKNOWN);
+      new NodeHealth(
+          null,
+          1L << 40,
+          0,
+          new NodeHealth.Store(0, 0, false, null),
+          List.of(),
+          List.of(),
+          NodeHealth.Cores.UNKNOWN);
 
   @BeforeEach
   void startRun() {

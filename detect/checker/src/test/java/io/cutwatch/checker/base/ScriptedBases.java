@@ -107,6 +107,10 @@ abstract class ScriptedBases implements Findings {
     while (needs == null) {
       needs = survey.step();
     }
+    return makerFrom(parent, needs);
+  }
+
+  BaseMaker makerFrom(Base parent, Needs needs) {
     return new BaseMaker(parent, this::read, lengths, RunFacts.NONE, List.of(needs));
   }
 

@@ -100,7 +100,10 @@ public final class Forgettable {
   /** Call for each watch, before {@link #advance}. */
   public void consult(Origin watch) {
     if (!slices.isEmpty()) {
+      // The traits come last, since those that a watch keeps may have them.
+      Runnable last = slices.removeLast();
       slices.add(() -> keepFor(watch));
+      slices.add(last);
     }
   }
 
