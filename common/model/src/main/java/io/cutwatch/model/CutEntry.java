@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  * @param unstamped how many messages had reached the process with no stamp
  * @param values by gauge, as a watch spells it: its value in the interval or, in a comparison
  *     within the process, when that came to hold
+ * @param inGroup true or null. The entries of a group match each other, and only their starts
+ *     matter to the rest
  */
 public record CutEntry(
     String process,
@@ -41,7 +43,8 @@ public record CutEntry(
     long unstamped,
     Map<String, Long> values,
     @Nullable Hold hold,
-    @Nullable Once once) {
+    @Nullable Once once,
+    @Nullable Boolean inGroup) {
 
   /**
    * The entry is a hold, and its process may have further entries.
@@ -110,6 +113,7 @@ public record CutEntry(
         unstamped,
         values,
         hold,
+        null,
         null);
   }
 
@@ -145,6 +149,7 @@ public record CutEntry(
         unstamped,
         Map.of(),
         null,
+        null,
         null);
   }
 
@@ -166,7 +171,40 @@ public record CutEntry(
         unstamped,
         values,
         hold,
-        once);
+        once,
+        inGroup);
+  }
+
+  /** The same interval, within the group or else as that of a watch of its own. */
+  public CutEntry grouped(boolean isInGroup) {
+    return new CutEntry(
+        process,
+        history,
+        interval,
+        intervalIsBound,
+        from,
+        until,
+        clock,
+        clockIsBound,
+        open,
+        exited,
+        startMicros,
+        endMicros,
+        note,
+        unstamped,
+        values,
+        hold,
+        once,
+        isInGroup ? true : null);
+  }
+
+  public boolean standsInGroup() {
+    return inGroup != null;
+  }
+
+  /** Whether the other's start must not follow this one's end. */
+  public boolean mustOutlast(CutEntry other) {
+    return !neverEnds() && (!standsInGroup() || other.standsInGroup());
   }
 
   public boolean inRing() {
@@ -179,7 +217,7 @@ public record CutEntry(
 
   /** Whether it is an interval of its process's local part, of which a cut has at most one. */
   public boolean showsLocalPart() {
-    return hold == null && once == null;
+    return hold == null && once == null && inGroup == null;
   }
 
   /** What a detection calls a process beside another of its name. */

@@ -36,10 +36,12 @@ public final class WallOverlap {
       return null;
     }
     Collection<CutEntry> lastToStart = lastToStartOnEachHost(cut, hosts);
+    Collection<CutEntry> lastInGroup =
+        lastToStartOnEachHost(cut.stream().filter(CutEntry::standsInGroup).toList(), hosts);
     Boolean overlap = true;
     for (CutEntry entry : thoseThatMayEnd(cut)) {
       long end = requireNonNull(entry.endMicros());
-      for (CutEntry other : lastToStart) {
+      for (CutEntry other : entry.standsInGroup() ? lastInGroup : lastToStart) {
         if (mayEndBefore(entry, other, hosts)) {
           long last = entry.exited() ? Math.max(end, mayHaveLivedUntil.applyAsLong(entry)) : end;
           if ((entry.exited() || !entry.open())
@@ -67,6 +69,7 @@ public final class WallOverlap {
   /** Whether more history could show that some entry lasted longer. */
   public static boolean maySettle(List<CutEntry> cut) {
     return !lacksATime(cut)
+        && cut.stream().noneMatch(CutEntry::standsInGroup)
         && thoseThatMayEnd(cut).stream().anyMatch(entry -> entry.open() || entry.exited());
   }
 

@@ -31,7 +31,13 @@ record BoundTerm(Term form, List<Side> sides) {
           new GaugeComparison(comparison.relation().mirrored(), left, -comparison.constant());
       spellings.add(
           new Term(
-              term.negated(), other.flag(), other.key(), other.process(), mirror, term.once()));
+              term.negated(),
+              other.flag(),
+              other.key(),
+              other.process(),
+              mirror,
+              term.once(),
+              term.group()));
     }
     return spellings.stream()
         .map(
@@ -63,7 +69,8 @@ record BoundTerm(Term form, List<Side> sides) {
         term.key() == null || term.key() instanceof Glob ? term.key() : BLANK,
         isSingle(term.process()) ? BLANK : term.process(),
         comparison,
-        term.once());
+        term.once(),
+        term.group());
   }
 
   private static boolean isSingle(Operand process) {

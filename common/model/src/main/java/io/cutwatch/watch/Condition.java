@@ -2,6 +2,7 @@ package io.cutwatch.watch;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -110,16 +111,34 @@ public record Condition(
   }
 
   public boolean hasOnce() {
-    return terms.stream().anyMatch(Term::once);
+    return terms.stream().anyMatch(Term::isUnderOnce);
+  }
+
+  public boolean hasGroup() {
+    return terms.stream().anyMatch(term -> term.group() != null);
+  }
+
+  /** What stands within the parentheses, as a watch of its own with no constraints. */
+  public Condition group() {
+    List<Term> own = terms.stream().filter(term -> term.group() != null).toList();
+    Long within = Objects.requireNonNull(own.get(0).group()).withinMicros();
+    List<Term> freed = own.stream().map(term -> term.in(null)).toList();
+    return new Condition(freed, List.of(), List.of(), List.of(), List.of(), within, null, false);
+  }
+
+  public Condition withoutGroup() {
+    return hasGroup() ? withTerms(terms.stream().filter(t -> t.group() == null).toList()) : this;
   }
 
   public boolean hasCycle() {
     return terms.stream().anyMatch(Term::isCycle);
   }
 
-  /** The terms that have no ONCE. Its constraints may name variables that those lack. */
+  /** The terms that are under no ONCE. Its constraints may name variables that those lack. */
   public Condition withoutOnce() {
-    return hasOnce() ? withTerms(terms.stream().filter(term -> !term.once()).toList()) : this;
+    return hasOnce()
+        ? withTerms(terms.stream().filter(term -> !term.isUnderOnce()).toList())
+        : this;
   }
 
   public Condition withTerms(List<Term> others) {

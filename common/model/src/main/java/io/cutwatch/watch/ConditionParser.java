@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * condition = conjunct { AND conjunct } { WITHIN duration | FOR duration | WHILE ALIVE }
- * conjunct  = term  |  variable "!=" operand  |  variable IN glob
+ * conjunct  = term  |  ONCE "(" conjunct { AND conjunct } [ WITHIN duration ] ")"
+ *           |  variable "!=" operand  |  variable IN glob
  *           | variable [ offset ] order ( number | variable [ offset ] )
  * term      = [ NOT ] [ ONCE ] flag "@" operand [ relation ( number | flag "@" operand [ offset ] ) ]
  *           | ( ALL | AT LEAST count | AT MOST count ) [ NOT ] [ ONCE ] flag "@" glob [ relation number ]
@@ -62,6 +64,11 @@ public final class ConditionParser {
   private @Nullable Long withinMicros;
   private @Nullable Long forMicros;
   private boolean whileAlive;
+
+  /** Those of the group, from its opening parenthesis on. */
+  private @Nullable List<Term> grouped;
+
+  private boolean inGroup;
 
   private ConditionParser(String text) {
     cursor = new TextCursor(text);
@@ -168,9 +175,15 @@ public final class ConditionParser {
   }
 
   private void conjunct() {
+    if (takeGroupOpening()) {
+      group();
+      return;
+    }
     if (!seesVariable()) {
       Term term = term();
-      if (!terms.add(term)) {
+      if (inGroup) {
+        Objects.requireNonNull(grouped).add(term);
+      } else if (!terms.add(term)) {
         repeated.add(term);
       }
       return;
@@ -184,6 +197,40 @@ public final class ConditionParser {
       throw cursor.error(NO_VARIABLE_FLAG);
     } else {
       keyComparison(variable);
+    }
+  }
+
+  private boolean takeGroupOpening() {
+    int start = cursor.position();
+    boolean opens = takeBeforeFlag("once") && takeSymbol('(');
+    if (!opens) {
+      cursor.moveTo(start);
+    }
+    return opens;
+  }
+
+  private void group() {
+    if (grouped != null) {
+      throw cursor.error("a watch can have only one group in parentheses");
+    }
+    List<Term> own = new ArrayList<>();
+    grouped = own;
+    inGroup = true;
+    do {
+      conjunct();
+    } while (takeKeyword("and"));
+    inGroup = false;
+    var group = new Term.Group(takeKeyword("within") ? durationMicros("WITHIN") : null);
+    if (own.isEmpty() || !takeSymbol(')')) {
+      throw cursor.error(
+          own.isEmpty()
+              ? "a group needs a term such as flag@process"
+              : "expected AND, WITHIN or ), since a group takes no other clause and no OR");
+    }
+    for (Term term : own) {
+      if (!terms.add(term.in(group))) {
+        repeated.add(term);
+      }
     }
   }
 
@@ -285,7 +332,8 @@ public final class ConditionParser {
         plain.key(),
         plain.process(),
         gaugeComparison(quantifier),
-        once);
+        once,
+        null);
   }
 
   private void checkOnce(@Nullable Quantifier before) {
@@ -302,6 +350,8 @@ public final class ConditionParser {
           "ONCE NOT always holds, since every flag starts false; for \"never yet\" write NOT ONCE";
     } else if (takeBeforeFlag("once")) {
       refusal = "ONCE is given twice";
+    } else if (takeSymbol('(')) {
+      refusal = "a group takes no NOT, ALL or count before its ONCE, since that would be an OR";
     }
     cursor.moveTo(start);
     if (refusal != null) {
@@ -360,7 +410,8 @@ public final class ConditionParser {
       throw cursor.error("to negate a term, write NOT");
     }
     if (cursor.sees('(')) {
-      throw cursor.error("parentheses are not supported: a watch is terms joined by AND");
+      throw cursor.error(
+          "parentheses are not supported, except straight after ONCE: a watch is terms joined by AND");
     }
     if (cursor.sees('$')) {
       throw cursor.error(NO_VARIABLE_FLAG);

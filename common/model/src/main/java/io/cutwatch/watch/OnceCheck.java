@@ -10,10 +10,13 @@ final class OnceCheck {
   private OnceCheck() {}
 
   static void check(Condition condition) {
-    List<Term> once = condition.terms().stream().filter(Term::once).toList();
+    List<Term> once = condition.terms().stream().filter(Term::isUnderOnce).toList();
     List<Term> plain = condition.withoutOnce().terms();
     if (once.size() > MAX_TERMS) {
-      throw new BadInputException("the condition has more than " + MAX_TERMS + " terms with ONCE");
+      throw new BadInputException("the condition has more than " + MAX_TERMS + " terms under ONCE");
+    }
+    if (condition.hasGroup()) {
+      checkGroup(condition);
     }
     if (condition.whileAlive() && plain.isEmpty()) {
       throw new BadInputException(
@@ -31,6 +34,20 @@ final class OnceCheck {
             term,
             "beside such a count, the terms without ONCE must all be on one process, or no match"
                 + " would be the earliest");
+      }
+    }
+  }
+
+  private static void checkGroup(Condition condition) {
+    if (condition.wallKeyword() != null) {
+      throw new BadInputException(
+          "a watch with a group takes no "
+              + condition.wallKeyword()
+              + " of its own; only WITHIN can be given, inside the parentheses");
+    }
+    for (Term term : condition.terms()) {
+      if (term.counts() || term.process() instanceof Glob) {
+        throw refusal(term, "in a watch with a group, each term must be on one process");
       }
     }
   }

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  *     [*]}
  * @param comparison null unless {@code flag} names a gauge
  * @param once the flag or comparison counts from its first rise for ever. NOT applies after that
+ * @param group null unless it stands within {@code ONCE (...)}
  */
 public record Term(
     boolean negated,
@@ -20,7 +21,11 @@ public record Term(
     @Nullable Operand key,
     Operand process,
     @Nullable GaugeComparison comparison,
-    boolean once) {
+    boolean once,
+    @Nullable Group group) {
+
+  /** What follows the terms within the parentheses. A watch has at most one group. */
+  public record Group(@Nullable Long withinMicros) {}
 
   public Term(
       boolean negated,
@@ -28,7 +33,7 @@ public record Term(
       @Nullable Operand key,
       Operand process,
       @Nullable GaugeComparison comparison) {
-    this(negated, flag, key, process, comparison, false);
+    this(negated, flag, key, process, comparison, false, null);
   }
 
   public Term(boolean negated, String flag, @Nullable Operand key, Operand process) {
@@ -36,7 +41,20 @@ public record Term(
   }
 
   public Term withOnce(boolean other) {
-    return new Term(negated, flag, key, process, comparison, other);
+    return new Term(negated, flag, key, process, comparison, other, group);
+  }
+
+  public Term in(@Nullable Group other) {
+    return new Term(negated, flag, key, process, comparison, once, other);
+  }
+
+  public Term on(Operand other) {
+    return new Term(negated, flag, key, other, comparison, once, group);
+  }
+
+  /** Whether it has ONCE or stands in the group, and so is in no local part of the watch itself. */
+  public boolean isUnderOnce() {
+    return once || group != null;
   }
 
   /** Whether some instance of its watch puts the term on this process. */

@@ -52,6 +52,14 @@ class ConditionParserTest {
         "AT LEAST 2 ONCE a@w-* AND b@p AND b@q | on one process",
         "AT MOST 1 ONCE a@w-* AND ALL ONCE b@w-* | a count of its own",
         "AT MOST 1 ONCE a@w-* FOR 1s | when the time starts",
+        "NOT ONCE (a@p AND b@q) | a group takes no NOT",
+        "ONCE (a@p) AND ONCE (b@q) | only one group",
+        "ONCE (a@p AND ONCE (b@q)) | only one group",
+        "ONCE (a@p AND b@q FOR 1s) | a group takes no other clause",
+        "ONCE (a@p AND b@q) WITHIN 1s | inside the parentheses",
+        "ONCE (ALL a@w-*) | on one process",
+        "ONCE (a@p | expected AND, WITHIN or )",
+        "ONCE ($x > 1) AND a[$x]@p | a group needs a term",
         "NOT ONCE a[$k]@p | must occur in a term without NOT"
       })
   void onceIsRefusedWhereItHasNoClearMeaning(String text, String reason) {

@@ -56,7 +56,9 @@ final class DetectionLayout {
     if (isRing) {
       page.sentence(ring(detection));
     }
-    if (detection.cut().stream().allMatch(CutEntry::neverEnds)) {
+    if (detection.cut().stream().anyMatch(CutEntry::standsInGroup)) {
+      group(detection);
+    } else if (detection.cut().stream().allMatch(CutEntry::neverEnds)) {
       String what = detection.cut().get(0).once() == null ? "holds began" : "flags rose";
       page.sentence(
           isRing
@@ -94,6 +96,19 @@ final class DetectionLayout {
         + ".";
   }
 
+  private void group(Detection detection) {
+    page.sentence(
+        "Those in the group could have held at once"
+            + (detection.cut().stream().allMatch(CutEntry::standsInGroup)
+                ? "."
+                : ", and the others then or later: none of those ended before another began."));
+    if (detection.overlappedOnWallClock() != null) {
+      page.sentence(
+          "On the wall clock that was "
+              + (detection.overlappedOnWallClock() ? "so too." : "not so."));
+    }
+  }
+
   private void intervals(Detection detection) {
     List<CutEntry> arcs = Rings.arcsOf(detection);
     List<CutEntry> cut =
@@ -105,7 +120,7 @@ final class DetectionLayout {
     for (CutEntry entry : cut.subList(0, Math.min(cut.size(), maxRows))) {
       table.addNoted(
           entry.process(),
-          number(entry),
+          number(entry) + (entry.standsInGroup() ? ", in the group" : ""),
           entry.values().entrySet().stream()
               .map(each -> each.getKey() + " = " + each.getValue())
               .collect(joining(", ")),
@@ -169,7 +184,7 @@ final class DetectionLayout {
     Map<String, Long> join = detection.join();
     long heard = join == null ? 0 : join.getOrDefault(entry.process(), 0L);
     for (CutEntry other : detection.cut()) {
-      if (!other.equals(entry)) {
+      if (!other.equals(entry) && entry.mustOutlast(other)) {
         heard = Math.max(heard, other.clock().getOrDefault(entry.process(), 0L));
       }
     }
@@ -204,12 +219,17 @@ final class DetectionLayout {
     List<CutEntry> cut = detection.cut();
     caveat(page, "Exited before its interval ended: ", cut, CutEntry::exited, CutEntry::process);
     long lastStart = lastStart(cut);
+    boolean isBesideAGroup = cut.stream().anyMatch(CutEntry::standsInGroup);
     caveat(
         page,
         "This rests on a process that was last seen alive before another's interval began, which"
             + " WHILE ALIVE would rule out: ",
         cut,
-        entry -> entry.exited() && entry.endMicros() != null && entry.endMicros() < lastStart,
+        entry ->
+            entry.exited()
+                && !isBesideAGroup
+                && entry.endMicros() != null
+                && entry.endMicros() < lastStart,
         CutEntry::process);
     // No message can rule out an overlap in real time.
     if (cut.size() > 1

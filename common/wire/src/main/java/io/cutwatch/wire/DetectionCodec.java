@@ -39,7 +39,7 @@ public final class DetectionCodec {
   /** Added if the holds are the arcs of a ring. Each then has its place. */
   private static final int ARCS = 32;
 
-  /** Added if some entry is a {@link CutEntry#once}. Each then says whether it is. */
+  /** Added if some entry is a {@link CutEntry#once} or in a group. Each then says which. */
   private static final int ONCE = 64;
 
   private static final int NEW_NAME = 0;
@@ -54,7 +54,10 @@ public final class DetectionCodec {
     int exits = Boolean.TRUE.equals(detection.exitsCounted()) ? EXITS_COUNTED : 0;
     int values = detection.cut().stream().allMatch(entry -> entry.values().isEmpty()) ? 0 : VALUES;
     int holds = detection.cut().stream().allMatch(entry -> entry.hold() == null) ? 0 : HOLDS;
-    int once = detection.cut().stream().allMatch(entry -> entry.once() == null) ? 0 : ONCE;
+    int once =
+        detection.cut().stream().allMatch(entry -> entry.once() == null && !entry.standsInGroup())
+            ? 0
+            : ONCE;
     int arcs = detection.cut().stream().anyMatch(CutEntry::inRing) ? ARCS : 0;
     out.number(
         arcs
@@ -79,6 +82,7 @@ public final class DetectionCodec {
       }
       if (once != 0) {
         writeOnce(out, entry.once());
+        out.flag(entry.standsInGroup());
       }
     }
     Map<String, Long> join = detection.join();
@@ -186,7 +190,8 @@ public final class DetectionCodec {
         (added & HOLDS) != 0 && in.flag()
             ? new CutEntry.Hold(text(in), in.flag(), (added & ARCS) == 0 ? null : count(in))
             : null,
-        (added & ONCE) != 0 && in.flag() ? new CutEntry.Once(text(in), in.flag()) : null);
+        (added & ONCE) != 0 && in.flag() ? new CutEntry.Once(text(in), in.flag()) : null,
+        ((added & ONCE) != 0 && in.flag()) ? true : null);
   }
 
   private static void writeOnce(Encoder out, CutEntry.@Nullable Once once) {

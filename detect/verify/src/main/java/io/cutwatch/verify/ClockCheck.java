@@ -120,7 +120,7 @@ final class ClockCheck {
         throw Objection.refuted(
             name + " should have " + least + " for " + process + ", not " + claimed);
       }
-      if (claimed >= interval.entry.until()) {
+      if (claimed >= interval.entry.until() && !interval.entry.standsInGroup()) {
         throw Objection.refuted(name + " is not below the until of " + process);
       }
       if (hidden == null && most >= interval.end().until()) {

@@ -211,7 +211,7 @@ final class IntervalReader {
   }
 
   private void awaitEnd(StoredInterval interval) {
-    if (interval.objection() == null && !interval.entry.neverEnds()) {
+    if (interval.objection() == null && !interval.neverEnds()) {
       followed(interval).running.add(interval);
       running++;
     }

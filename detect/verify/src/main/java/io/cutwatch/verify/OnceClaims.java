@@ -34,7 +34,11 @@ final class OnceClaims {
           term.process() instanceof AtLeast ? null : namesOf(term, detection, roster);
       List<CutEntry> own =
           detection.cut().stream()
-              .filter(entry -> shown.equals(entry.once()) && term.appliesTo(entry.processName()))
+              .filter(
+                  entry ->
+                      !entry.standsInGroup()
+                          && shown.equals(entry.once())
+                          && term.appliesTo(entry.processName()))
               .filter(entry -> names == null || names.contains(entry.processName()))
               .toList();
       Function<CutEntry, String> counted =
@@ -46,7 +50,9 @@ final class OnceClaims {
           entry -> claims.put(entry, new Need(new FlagId(term.flag(), key), !term.negated())));
     }
     if (detection.cut().stream()
-        .anyMatch(entry -> entry.once() != null && !claims.containsKey(entry))) {
+        .anyMatch(
+            entry ->
+                entry.once() != null && !entry.standsInGroup() && !claims.containsKey(entry))) {
       throw Objection.refuted("the cut has an entry with ONCE that the watch does not ask for");
     }
     if (!claims.isEmpty()) {

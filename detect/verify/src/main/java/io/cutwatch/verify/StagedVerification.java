@@ -9,6 +9,7 @@ import io.cutwatch.verify.ClockCheck.Step;
 import io.cutwatch.verify.Parts.Need;
 import io.cutwatch.verify.Verification.Outcome;
 import io.cutwatch.watch.Condition;
+import io.cutwatch.watch.ConditionParser;
 import io.cutwatch.watch.Term;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -39,6 +40,34 @@ final class StagedVerification {
   private @Nullable Objection objection;
   private int objectionRank;
 
+  /** One, or two if the watch has a group: that is a match of its own, and then only its starts. */
+  static List<StagedVerification> of(
+      WatchSpec watch, Condition condition, Detection detection, StoredRun run) {
+    if (!condition.hasGroup()) {
+      return List.of(new StagedVerification(watch, condition, detection, run));
+    }
+    List<CutEntry> group =
+        detection.cut().stream()
+            .filter(CutEntry::standsInGroup)
+            .map(e -> e.grouped(false))
+            .toList();
+    // A variable may stand for a namesake that only the rest of the cut has.
+    Map<String, String> bindings = new HashMap<>(detection.bindings());
+    detection.cut().stream()
+        .filter(entry -> group.stream().noneMatch(own -> own.process().equals(entry.process())))
+        .forEach(
+            entry ->
+                bindings.replaceAll(
+                    (name, value) -> value.equals(entry.process()) ? entry.processName() : value));
+    var inner =
+        new Detection(
+            detection.watch(), detection.instance(), bindings, group, null, null, List.of());
+    return List.of(
+        new StagedVerification(watch, condition.withoutGroup(), detection, run),
+        new StagedVerification(
+            new WatchSpec(watch.name(), watch.condition(), null), condition.group(), inner, run));
+  }
+
   StagedVerification(WatchSpec watch, Condition condition, Detection detection, StoredRun run) {
     this.watch = watch;
     this.condition = condition;
@@ -59,6 +88,10 @@ final class StagedVerification {
         entries.stream().filter(CutEntry::showsLocalPart).map(CutEntry::history).toList();
     if (entries.isEmpty() || parted.stream().distinct().count() < parted.size()) {
       throw Objection.refuted("a cut has one interval for each of its histories");
+    }
+    if (entries.stream().anyMatch(CutEntry::standsInGroup)
+        && !ConditionParser.parse(watch.condition()).hasGroup()) {
+      throw Objection.refuted("the watch has no group");
     }
     long livesUntil = livesUntil();
     Map<CutEntry, HoldState.Claim> holds = HoldState.claims(condition, detection);

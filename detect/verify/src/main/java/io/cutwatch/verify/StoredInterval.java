@@ -115,6 +115,11 @@ final class StoredInterval {
     return objection;
   }
 
+  /** To the rest of the cut, an interval of the group is only its start. */
+  boolean neverEnds() {
+    return entry.neverEnds() || entry.standsInGroup();
+  }
+
   /** Whether a death does not end it. */
   boolean outlastsItsProcess() {
     return holdsWhileDown || once != null;
@@ -138,13 +143,13 @@ final class StoredInterval {
     require(found.position == entry.from() && state.holds(), "starts where the part does not hold");
     requireStartWall();
     sides = state.gauges.sides();
-    if (entry.neverEnds()) {
+    if (neverEnds()) {
       end =
           new End(
               found.time, Long.MAX_VALUE, true, true, false, Long.MAX_VALUE, Long.MAX_VALUE, null);
     }
     // How many intervals a gap hides, and where the present one began, is unknown.
-    if (!found.afterGap) {
+    if (!found.afterGap && !entry.standsInGroup()) {
       require(state.startedAt() == entry.from(), "starts at position " + state.startedAt());
       require(state.intervalNumber() == entry.interval(), "is number " + state.intervalNumber());
       require(
@@ -188,8 +193,14 @@ final class StoredInterval {
       return Math.min(time, end().time);
     }
     // With vector stamps, a death has the time of any restart after it.
-    return startsAtDeath && !start().direct && starts.contains(this)
-        ? Math.min(time, start().time - 1)
+    List<StoredInterval> own = starts.stream().filter(each -> each.history == history).toList();
+    return !start().direct && own.stream().anyMatch(StoredInterval::startsAtDeath)
+        ? Math.min(
+            time,
+            own.stream()
+                .mapToLong(each -> each.start().time - (each.startsAtDeath ? 1 : 0))
+                .max()
+                .orElseThrow())
         : time;
   }
 

@@ -47,13 +47,22 @@ public final class Verifier {
 
   /** Gives the results in the order of the claims. */
   public List<Verification> verify(List<Claim> claims) {
-    List<StagedVerification> hearings = open(claims);
+    List<List<StagedVerification>> hearings = open(claims);
     LongFunction<Moments> histories = histories();
     hearings.stream()
+        .flatMap(List::stream)
         .flatMap(hearing -> hearing.steps(histories).stream())
         .sorted(Comparator.comparingLong(ClockCheck.Step::time))
         .forEachOrdered(step -> step.check().run());
-    return hearings.stream().map(StagedVerification::result).toList();
+    return hearings.stream().map(Verifier::worstOf).toList();
+  }
+
+  private static Verification worstOf(List<StagedVerification> stages) {
+    List<Verification> results = stages.stream().map(StagedVerification::result).toList();
+    return Stream.of(Verification.Outcome.REFUTED, Verification.Outcome.UNPROVEN)
+        .flatMap(bad -> results.stream().filter(result -> result.outcome() == bad))
+        .findFirst()
+        .orElse(results.get(0));
   }
 
   /**
@@ -64,7 +73,7 @@ public final class Verifier {
    */
   public Map<String, Long> clock(WatchSpec watch, Detection detection, String process) {
     try {
-      List<StoredInterval> cut = open(List.of(new Claim(watch, detection))).get(0).cut();
+      List<StoredInterval> cut = open(List.of(new Claim(watch, detection))).get(0).get(0).cut();
       StoredInterval start =
           cut.stream()
               .filter(interval -> interval.entry.process().equals(process))
@@ -109,15 +118,15 @@ public final class Verifier {
   }
 
   /** Opens a verification for each claim, and reads the intervals that they name. */
-  private List<StagedVerification> open(List<Claim> claims) {
+  private List<List<StagedVerification>> open(List<Claim> claims) {
     Map<String, Condition> conditions = new HashMap<>();
-    List<StagedVerification> hearings = new ArrayList<>();
+    List<List<StagedVerification>> hearings = new ArrayList<>();
     for (Claim claim : claims) {
       Condition condition =
           conditions.computeIfAbsent(claim.watch.condition(), ConditionParser::parse);
-      hearings.add(new StagedVerification(claim.watch, condition, claim.detection, run));
+      hearings.add(StagedVerification.of(claim.watch, condition, claim.detection, run));
     }
-    read(hearings.stream().flatMap(hearing -> hearing.intervals().stream()));
+    read(hearings.stream().flatMap(List::stream).flatMap(hearing -> hearing.intervals().stream()));
     return hearings;
   }
 

@@ -389,6 +389,7 @@ final class WallTimes implements WallOverlap.Hosts {
         entry.unstamped(),
         entry.values(),
         entry.hold(),
-        entry.once());
+        entry.once(),
+        entry.inGroup());
   }
 }

@@ -30,9 +30,17 @@ public final class OnceOracle {
     POSSIBLE
   }
 
+  /** Before a process's name, for its part in the group. */
+  public static final String IN_GROUP = "group: ";
+
+  private record Cut(List<Interval> plain, List<Interval> once) {
+    List<Interval> all() {
+      return Stream.concat(plain.stream(), once.stream()).toList();
+    }
+  }
+
   private final Scenario scenario;
   private final Watch watch;
-  private final Watch forOnce;
   private final UnaryOperator<String> nameOf;
   private final Knowledge knowledge;
   private final Execution execution;
@@ -65,7 +73,13 @@ public final class OnceOracle {
     return watch.terms().stream()
         .map(
             term ->
-                List.of(term.all(), term.atLeast(), term.count(), term.negated(), term.once())
+                List.of(
+                        term.all(),
+                        term.atLeast(),
+                        term.count(),
+                        term.negated(),
+                        term.once(),
+                        term.inGroup())
                     + " "
                     + GaugeTest.meaningOf(new FlagId(term.flag(), term.keyBy(value)))
                     + "@"
@@ -79,7 +93,6 @@ public final class OnceOracle {
     this.watch = watch;
     this.nameOf = nameOf;
     this.knowledge = knowledge;
-    forOnce = watch.withLimits(watch.withinMicros(), watch.forMicros(), false, null);
     execution = new Execution(scenario);
     if (knowledge == Knowledge.LIVE) {
       scenario.unfinished().forEach(execution::loseSightOf);
@@ -103,7 +116,7 @@ public final class OnceOracle {
       return;
     }
     if (next == variables.size()) {
-      cast(namesWithPlainTerms(), new HashMap<>());
+      matchBinding();
       return;
     }
     String variable = variables.get(next);
@@ -147,47 +160,79 @@ public final class OnceOracle {
     return new FlagId(term.flag(), term.keyBy(part -> texts.getOrDefault(part, part)));
   }
 
-  private Stream<Term> plainTerms() {
-    return watch.terms().stream().filter(term -> !term.once());
-  }
-
-  private List<String> namesWithPlainTerms() {
-    return plainTerms()
-        .filter(term -> !Watch.isVariable(term.process()))
-        .flatMap(term -> term.processesIn(names).stream())
-        .distinct()
-        .toList();
-  }
-
   private List<String> named(String name) {
     return execution.roster().stream().filter(each -> nameOf.apply(each).equals(name)).toList();
   }
 
-  /** One process of each name meets all the plain terms on that name. */
-  private void cast(List<String> left, Map<String, String> byName) {
-    if (!left.isEmpty()) {
-      for (String process : named(left.get(0))) {
-        byName.put(left.get(0), process);
-        cast(left.subList(1, left.size()), byName);
-      }
-      return;
+  /** The rest of the watch must hold at or after some match of the group, if it has one. */
+  private void matchBinding() {
+    Watch outer = watch.withTerms(watch.terms().stream().filter(term -> !term.inGroup()).toList());
+    Watch group =
+        watch
+            .withTerms(watch.terms().stream().filter(Term::inGroup).toList())
+            .withLimits(watch.withinMicros(), null, false, null);
+    Set<Cut> ofGroup = new HashSet<>();
+    forEachMatch(group, ofGroup::add);
+    if (!ofGroup.isEmpty()) {
+      Watch rest =
+          watch.hasGroup() ? outer.withLimits(null, null, false, watch.sinceMicros()) : outer;
+      forEachMatch(
+          rest,
+          cut ->
+              ofGroup.stream()
+                  .filter(own -> outlasts(cut, own, rest))
+                  .forEach(own -> note(cut, own)));
     }
+  }
+
+  private boolean outlasts(Cut cut, Cut group, Watch limits) {
+    return cut.all().stream()
+        .allMatch(
+            own -> group.all().stream().noneMatch(start -> execution.precedes(own, start, limits)));
+  }
+
+  private void note(Cut cut, Cut group) {
+    Map<String, Integer> least =
+        matches.computeIfAbsent(instanceOf(watch, texts), first -> new HashMap<>());
+    cut.plain.forEach(each -> least.merge(each.process(), each.number(), Math::min));
+    group.plain.forEach(each -> least.merge(IN_GROUP + each.process(), each.number(), Math::min));
+  }
+
+  /** One process of each name meets all the plain terms on that name. */
+  private void forEachMatch(Watch level, Consumer<Cut> action) {
+    List<Term> plain = level.terms().stream().filter(term -> !term.once()).toList();
+    List<String> cast =
+        plain.stream()
+            .filter(term -> !Watch.isVariable(term.process()))
+            .flatMap(term -> term.processesIn(names).stream())
+            .distinct()
+            .toList();
+    combine(
+        cast.stream().map(this::named).toList(),
+        new ArrayList<>(),
+        chosen -> {
+          Map<String, Set<Fact>> parts = partsOf(plain, name -> chosen.get(cast.indexOf(name)));
+          combine(
+              level.terms().stream().filter(Term::once).map(this::waysToMeet).toList(),
+              new ArrayList<>(),
+              ways -> tryParts(level, parts, ways.stream().flatMap(List::stream).toList(), action));
+        });
+  }
+
+  private Map<String, Set<Fact>> partsOf(List<Term> plain, UnaryOperator<String> byName) {
     Map<String, Set<Fact>> parts = new LinkedHashMap<>();
-    for (Term term : plainTerms().toList()) {
+    for (Term term : plain) {
       List<String> on =
           Watch.isVariable(term.process())
               ? List.of(requireNonNull(processes.get(term.process())))
-              : term.processesIn(names).stream().map(n -> requireNonNull(byName.get(n))).toList();
+              : term.processesIn(names).stream().map(byName).toList();
       on.forEach(
           process ->
               parts
                   .computeIfAbsent(process, first -> new HashSet<>())
                   .add(new Fact(process, flagOf(term), !term.negated())));
     }
-    combine(
-        watch.terms().stream().filter(Term::once).map(this::waysToMeet).toList(),
-        new ArrayList<>(),
-        ways -> tryParts(parts, ways.stream().flatMap(List::stream).toList()));
+    return parts;
   }
 
   /** Each is the intervals that the term would have in a cut. */
@@ -213,7 +258,7 @@ public final class OnceOracle {
   /** A variable with no plain term stands for the process that meets its first ONCE. */
   private boolean choosesItsProcess(Term term) {
     Predicate<Term> same = other -> other.process().equals(term.process());
-    return plainTerms().noneMatch(same)
+    return watch.terms().stream().noneMatch(same.and(other -> !other.once()))
         && watch.terms().stream()
             .filter(same.and(other -> !other.negated()))
             .limit(1)
@@ -279,8 +324,9 @@ public final class OnceOracle {
     }
   }
 
-  private void tryParts(Map<String, Set<Fact>> parts, List<Interval> once) {
-    if (!once.stream().allMatch(this::lastsUntilArmed)) {
+  private void tryParts(
+      Watch level, Map<String, Set<Fact>> parts, List<Interval> once, Consumer<Cut> action) {
+    if (!once.stream().allMatch(each -> lastsUntilArmed(each, level))) {
       return;
     }
     Set<String> inCut = new HashSet<>(parts.keySet());
@@ -291,29 +337,24 @@ public final class OnceOracle {
           case CERTAIN -> interval -> kills.asKnown(interval, inCut);
           case POSSIBLE -> interval -> kills.atMost(interval, inCut);
         };
+    Watch forOnce = level.withLimits(level.withinMicros(), level.forMicros(), false, null);
     combine(
         parts.values().stream()
-            .map(part -> Oracle.candidates(execution, watch, part, duration, downtime))
+            .map(part -> Oracle.candidates(execution, level, part, duration, downtime))
             .toList(),
         new ArrayList<>(),
         plain -> {
-          if (match(plain, once)) {
-            Map<String, Integer> least =
-                matches.computeIfAbsent(instanceOf(watch, texts), first -> new HashMap<>());
-            plain.forEach(each -> least.merge(each.process(), each.number(), Math::min));
+          var cut = new Cut(List.copyOf(plain), once);
+          if (plain.stream().allMatch(each -> lasts(each, cut.all(), level))
+              && once.stream().allMatch(each -> lasts(each, cut.all(), forOnce))) {
+            action.accept(cut);
           }
         });
   }
 
-  private boolean lastsUntilArmed(Interval once) {
+  private boolean lastsUntilArmed(Interval once, Watch level) {
     return once.from() > 0
-        || (once.countsFor(watch) && downtime.runLastsUntil(watch.sinceMicros()));
-  }
-
-  private boolean match(List<Interval> plain, List<Interval> once) {
-    List<Interval> cut = Stream.concat(plain.stream(), once.stream()).toList();
-    return plain.stream().allMatch(each -> lasts(each, cut, watch))
-        && once.stream().allMatch(each -> lasts(each, cut, forOnce));
+        || (once.countsFor(level) && downtime.runLastsUntil(level.sinceMicros()));
   }
 
   private boolean lasts(Interval interval, List<Interval> cut, Watch limits) {

@@ -86,7 +86,8 @@ public record Watch(
       @Nullable String key,
       String process,
       Count count,
-      boolean once) {
+      boolean once,
+      boolean inGroup) {
 
     /** What {@code atLeast} counts. AT MOST n is FEWER than n + 1. */
     public enum Count {
@@ -114,7 +115,7 @@ public record Watch(
         @Nullable String key,
         String process,
         Count count) {
-      this(all, atLeast, negated, flag, key, process, count, false);
+      this(all, atLeast, negated, flag, key, process, count, false, false);
     }
 
     public Term(boolean all, boolean negated, String flag, @Nullable String key, String process) {
@@ -127,15 +128,20 @@ public record Watch(
     }
 
     public Term withFlag(String other) {
-      return new Term(all, atLeast, negated, other, key, process, count, once);
+      return new Term(all, atLeast, negated, other, key, process, count, once, inGroup);
     }
 
     public Term withKey(@Nullable String other) {
-      return new Term(all, atLeast, negated, flag, other, process, count, once);
+      return new Term(all, atLeast, negated, flag, other, process, count, once, inGroup);
     }
 
     public Term withOnce() {
-      return new Term(all, atLeast, negated, flag, key, process, count, true);
+      return new Term(all, atLeast, negated, flag, key, process, count, true, inGroup);
+    }
+
+    /** The watch's WITHIN is then the group's. */
+    public Term grouped() {
+      return new Term(all, atLeast, negated, flag, key, process, count, once, true);
     }
 
     /** With one variable in place of all the parts of its key. */
@@ -199,7 +205,11 @@ public record Watch(
   }
 
   public boolean hasOnce() {
-    return terms.stream().anyMatch(Term::once);
+    return terms.stream().anyMatch(term -> term.once || term.inGroup);
+  }
+
+  public boolean hasGroup() {
+    return terms.stream().anyMatch(Term::inGroup);
   }
 
   public boolean hasHolds() {
@@ -235,12 +245,18 @@ public record Watch(
 
   /** The text of the condition. It has no place for {@link #sinceMicros}. */
   public String condition() {
-    return Stream.concat(GaugeTest.spell(terms), constraints.stream())
+    String within = withinMicros == null ? "" : " WITHIN " + withinMicros + "us";
+    Stream<String> group =
+        Stream.of(terms.stream().filter(Term::inGroup).map(Term::toString).toList())
+            .filter(own -> !own.isEmpty())
+            .map(own -> "ONCE (" + String.join(" AND ", own) + within + ")");
+    List<Term> outer = terms.stream().filter(term -> !term.inGroup).toList();
+    return Stream.concat(Stream.concat(GaugeTest.spell(outer), group), constraints.stream())
             .map(Object::toString)
             .collect(Collectors.joining(" AND "))
         + (forMicros == null ? "" : " FOR " + forMicros + "us")
         + (whileAlive ? " WHILE ALIVE" : "")
-        + (withinMicros == null ? "" : " WITHIN " + withinMicros + "us");
+        + (hasGroup() ? "" : within);
   }
 
   /** True only if a run with this roster must accept the watch. */

@@ -2,7 +2,6 @@ package io.cutwatch.properties;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.Detection;
 import io.cutwatch.oracle.Answer;
 import io.cutwatch.oracle.Counting;
@@ -52,8 +51,12 @@ record SceneOracle(Scenario scenario, Staging staging) {
     for (Detection each : found) {
       assertThat(
               each.cut().stream()
-                  .filter(CutEntry::showsLocalPart)
-                  .collect(Collectors.toMap(CutEntry::process, entry -> (int) entry.interval())))
+                  .filter(entry -> entry.once() == null)
+                  .collect(
+                      Collectors.toMap(
+                          entry ->
+                              (entry.standsInGroup() ? OnceOracle.IN_GROUP : "") + entry.process(),
+                          entry -> (int) entry.interval())))
           .as("the local parts of %s", each)
           .isEqualTo(earliest.get(WithOnce.instanceOf(watch, each)));
     }

@@ -13,6 +13,7 @@ import io.cutwatch.watch.Condition;
 import io.cutwatch.watch.ConditionParser;
 import io.cutwatch.watch.KeyParts;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,7 +21,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
 
-/** The scenarios of {@link Crossings}, with ONCE before some terms and in some further ones. */
+/** The scenarios of {@link Crossings}, with ONCE before some terms, and around others. */
 final class WithOnce {
   private static final int TRIES = 8;
   private static final int MAX_TERMS = 5;
@@ -105,7 +106,21 @@ final class WithOnce {
       terms.add(random.nextInt(terms.size() + 1), another(terms));
     }
     boolean hasTwo = watch.hasGauges() && terms.size() > watch.terms().size();
-    return watch.withTerms(hasTwo ? plainFirst(terms) : terms.stream().distinct().toList());
+    Watch varied = watch.withTerms(hasTwo ? plainFirst(terms) : terms.stream().distinct().toList());
+    return oneIn(2) ? varied : withGroup(oneIn(2) ? varied : watch);
+  }
+
+  /** The oracle takes a variable's terms in the order in which the watch spells them. */
+  private Watch withGroup(Watch watch) {
+    List<Term> terms =
+        watch.terms().stream()
+            .map(
+                term ->
+                    oneIn(3) || watch.withTerms(List.of(term)).hasGauges() ? term : term.grouped())
+            .sorted(Comparator.comparing(Term::inGroup))
+            .toList();
+    Long within = watch.forMicros() == null ? watch.withinMicros() : Long.valueOf(0);
+    return watch.withTerms(terms).withLimits(within, null, false, watch.sinceMicros());
   }
 
   /** The two sides of a comparison must stay together. */

@@ -78,7 +78,8 @@ public final class DetectionAdjuster {
         entry.unstamped(),
         values,
         entry.hold(),
-        entry.once());
+        entry.once(),
+        entry.inGroup());
   }
 
   /**

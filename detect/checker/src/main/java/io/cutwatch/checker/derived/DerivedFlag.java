@@ -7,7 +7,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A flag that no history has, but that follows from a process's records. Its name defines it. */
-public sealed interface DerivedFlag permits LocalTest, OnceFlag, PairedGauge {
+public sealed interface DerivedFlag permits GroupFlag, LocalTest, OnceFlag, PairedGauge {
   /** Starts the names. No name in a history has a lone surrogate. */
   String MARK = "\ud801";
 
@@ -32,8 +32,8 @@ public sealed interface DerivedFlag permits LocalTest, OnceFlag, PairedGauge {
     if (derived instanceof LocalTest test) {
       return test.subject().flag();
     }
-    if (derived instanceof OnceFlag once) {
-      return once.source();
+    if (derived instanceof OnceFlag || derived instanceof GroupFlag) {
+      return derived.sources().get(0);
     }
     return derived instanceof PairedGauge side ? side.gauge() : name;
   }
@@ -48,6 +48,7 @@ public sealed interface DerivedFlag permits LocalTest, OnceFlag, PairedGauge {
       case PairedGauge.LEFT, PairedGauge.RIGHT, PairedGauge.MIRROR ->
           new PairedGauge(name.charAt(1), rest);
       case OnceFlag.KIND -> new OnceFlag(rest);
+      case GroupFlag.KIND -> GroupFlag.parse(rest);
       default -> new LocalTest(ConditionParser.parse(rest).terms().get(0));
     };
   }

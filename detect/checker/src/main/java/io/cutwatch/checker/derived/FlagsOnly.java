@@ -17,12 +17,23 @@ public final class FlagsOnly {
   public static Condition derived(Condition condition) {
     Condition compared = rewrite(condition, FlagsOnly::derive);
     return compared.hasOnce()
-        ? compared.withTerms(compared.terms().stream().map(FlagsOnly::deriveOnce).toList())
+        ? compared.withTerms(compared.terms().stream().flatMap(FlagsOnly::deriveOnce).toList())
         : compared;
   }
 
-  private static Term deriveOnce(Term term) {
-    return term.once() ? as(term.negated(), new OnceFlag(term.flag()).name(), term) : term;
+  /**
+   * A term of the group needs no interval beside the others, so its {@link GroupFlag} has NOT. But
+   * one without NOT has risen, which lets a join find its key and its process.
+   */
+  private static Stream<Term> deriveOnce(Term term) {
+    Term risen = as(term.negated(), new OnceFlag(term.flag()).name(), term).in(term.group());
+    if (term.group() == null) {
+      return Stream.of(term.once() ? risen : term);
+    }
+    Term own = as(true, new GroupFlag(term.negated(), term.once(), term.flag()).name(), term);
+    return term.negated() && !term.once()
+        ? Stream.of(own.in(term.group()))
+        : Stream.of(risen.withOnce(term.once()), own.in(term.group()));
   }
 
   /**

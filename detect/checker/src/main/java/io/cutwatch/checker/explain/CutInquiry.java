@@ -140,14 +140,15 @@ public final class CutInquiry extends Inquiry {
       this.entry = entry;
       this.timeline = timeline;
       holdEnd = HoldEnd.of(entry, timeline);
-      if (condition == null || !entry.showsLocalPart()) {
+      if (condition == null || !entry.grouped(false).showsLocalPart()) {
         part = Part.UNKNOWN;
       } else if (entry.process().equals(timeline.process())) {
-        part = Part.of(condition, detection, timeline.process(), run.roster());
+        part = Part.of(around(entry, condition), detection, timeline.process(), run.roster());
       } else if (condition.findsOutages()) {
         part = Part.UNKNOWN; // Any namesake may end it.
       } else {
-        part = Part.ofNamesake(condition, detection, timeline.process(), run.roster());
+        part =
+            Part.ofNamesake(around(entry, condition), detection, timeline.process(), run.roster());
       }
       comparisons = new Comparisons(part, timeline, run.flagNames());
       Long known = entry.endMicros();
@@ -270,7 +271,7 @@ public final class CutInquiry extends Inquiry {
       var holding =
           new KeptInterval(
               timeline,
-              entry.showsLocalPart()
+              entry.grouped(false).showsLocalPart()
                   ? part.spelled()
                   : List.of(own + "@" + Names.spell(timeline.process())),
               time,
@@ -279,6 +280,10 @@ public final class CutInquiry extends Inquiry {
       entry.clock().forEach((process, position) -> join.merge(process, position, Math::max));
       return false;
     }
+  }
+
+  private static Condition around(CutEntry entry, Condition watch) {
+    return entry.standsInGroup() ? watch.group() : watch.withoutGroup();
   }
 
   private static long timeOf(Timeline timeline, long position) {
@@ -309,7 +314,8 @@ public final class CutInquiry extends Inquiry {
         entry.unstamped(),
         entry.values(),
         entry.hold(),
-        entry.once());
+        entry.once(),
+        entry.inGroup());
   }
 
   private void plan() {
@@ -344,7 +350,8 @@ public final class CutInquiry extends Inquiry {
 
   private void addLane(Member member, Map<String, Long> heard, boolean detailed) {
     CutEntry entry = member.entry();
-    long position = Math.max(entry.from(), heard.getOrDefault(entry.process(), 0L));
+    long known = entry.standsInGroup() ? 0 : heard.getOrDefault(entry.process(), 0L);
+    long position = Math.max(entry.from(), known);
     long cut = Math.max(member.holding().start(), timeOf(member.holding().timeline(), position));
     sketch.addInterval(member.holding(), member.start(), entry.process(), cut, detailed);
   }

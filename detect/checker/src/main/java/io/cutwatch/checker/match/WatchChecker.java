@@ -306,6 +306,9 @@ public final class WatchChecker {
     if (!matchers.haveMatchedLatecomers()) {
       return false;
     }
+    if (matchers.condition.hasGroup() && !origin.mayLackAGroupsMatch()) {
+      bounds.keepAll("its group may need any interval, however old");
+    }
     if (!awaited.isEmpty()) {
       bounds.keepAll("it waits for " + awaited);
     }
@@ -362,6 +365,7 @@ public final class WatchChecker {
   /** Whether other clocks could change its findings. They can also excuse a doubt or a loss. */
   public boolean dependsOnClocks() {
     return context.usesWallClock()
+        || matchers.condition.hasGroup()
         || context.hasSkipped()
         || context.gaps().stream().anyMatch(Gap::hasADoubt);
   }

@@ -168,6 +168,10 @@ final class Forms {
               "once-quorum",
               "committed[$t]@$a AND AT MOST 1 ONCE prepared[$t]@app-*",
               Facts::commits),
+          new Form(
+              "once-group",
+              "shipping[$o]@$a AND ONCE (paid[$o]@billing AND refunded[$o]@billing)",
+              Jobs::orders),
           new Form("backed-up", "ALL depth@app-* > 100 FOR 10s", Meters::queues),
           new Form("some-backed-up", "AT LEAST 10 depth@app-* > 100 FOR 10s", Meters::queues),
           new Form("over-quota", "used[$t]@$p > quota[$t]@$p", Meters::quotas),

@@ -17,6 +17,7 @@ final class Jobs {
   /** An order is shipped once billing has answered that it is paid. */
   static void orders(Service service) {
     Node billing = service.start("billing");
+    mark(billing, "refunded", "none");
     service.repeat(
         service.size.rate() / 2.0,
         () -> {

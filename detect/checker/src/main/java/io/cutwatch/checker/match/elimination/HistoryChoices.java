@@ -91,7 +91,7 @@ public final class HistoryChoices {
       waitingFor = "the roster";
     } else {
       waitingFor = "";
-      List<Term> cast = terms.stream().filter(term -> !term.once()).toList();
+      List<Term> cast = terms.stream().filter(term -> !term.isUnderOnce()).toList();
       combine(condition.hasOnce() ? namedBy(cast) : names, cast.stream().anyMatch(Term::counts));
     }
   }

@@ -80,6 +80,11 @@ public interface Intervals {
     return null;
   }
 
+  /** Null unless it stands, from its start on, for this head of a group's match. */
+  default @Nullable Intervals inGroup() {
+    return null;
+  }
+
   /** Whether it is that of a term with NOT ONCE. */
   default boolean isNotOnce() {
     return once() != null && !isEndless();

@@ -22,6 +22,7 @@ import io.cutwatch.model.Clocks;
 import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.Detection;
 import io.cutwatch.model.Gap;
+import io.cutwatch.watch.Condition;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumSet;
@@ -62,6 +63,9 @@ public final class WatchContext {
   /** For a scout, its watch. */
   private @Nullable WatchContext original;
 
+  /** For a group, its watch. */
+  private @Nullable WatchContext outer;
+
   private boolean room;
   private boolean skipped;
   private boolean holdsMatchesBack;
@@ -85,6 +89,27 @@ public final class WatchContext {
     doubtGaps = new DoubtGaps(this);
     caveats = new CaveatCheck(run, origin().condition(), limits.any());
     skipped = origin().hadSkipped();
+  }
+
+  /**
+   * For the elimination within a group, which has limits of its own, and to which nothing is too
+   * old. Its gaps are the watch's.
+   */
+  public WatchContext(WatchContext watch, Condition group) {
+    shard = watch.shard;
+    run = watch.run;
+    assignment = watch.assignment;
+    limits = new WallLimits(run, group, null, watch.origin());
+    findings = watch.findings;
+    handoffs = watch.handoffs;
+    detected = watch.detected;
+    scouted = watch.scouted;
+    wallGaps = watch.wallGaps;
+    outages = new Outages(shard, limits);
+    nearMisses = watch.nearMisses;
+    doubtGaps = watch.doubtGaps;
+    caveats = watch.caveats;
+    outer = watch;
   }
 
   /** Between them, the two report each instance once. */
@@ -274,7 +299,7 @@ public final class WatchContext {
 
   /** An interval was passed over because lost history hides whether it matches. */
   public void skippedCandidate() {
-    skipped = true;
+    Objects.requireNonNullElse(outer, this).skipped = true;
   }
 
   public boolean hasSkipped() {

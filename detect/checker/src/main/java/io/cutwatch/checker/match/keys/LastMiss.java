@@ -109,7 +109,8 @@ public final class LastMiss {
     if (ofAKey && riseTime <= index.floor(run.numbered(riser))) {
       return found;
     }
-    for (List<Literal> part : Instance.partsOf(ofAKey ? holderAndNewcomer(pattern) : literals)) {
+    for (List<Literal> part :
+        new Instance(ofAKey ? holderAndNewcomer(pattern) : literals).parts()) {
       Timeline process = part.get(0).process();
       var intervals = new TrackedIntervals(part, index, indexedThrough.applyAsLong(process));
       intervals.moveTo(

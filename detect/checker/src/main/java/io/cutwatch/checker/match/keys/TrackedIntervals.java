@@ -204,6 +204,11 @@ public class TrackedIntervals implements SeekableIntervals {
     return lack;
   }
 
+  /** Whether it has no head, and only a rise can give it one. */
+  public boolean needsARise() {
+    return !findHead() && lack == Lack.RISE;
+  }
+
   public long blockingTrack() {
     return blockingTrack;
   }

@@ -7,6 +7,7 @@ import io.cutwatch.checker.match.elimination.Intervals;
 import io.cutwatch.checker.match.elimination.Obstacle;
 import io.cutwatch.checker.match.elimination.WatchContext;
 import io.cutwatch.checker.match.keys.TrackedIntervals;
+import io.cutwatch.checker.match.pattern.Instance;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -45,6 +46,11 @@ public final class OnceCut {
   private final Set<Intervals> culprits = new HashSet<>();
   private List<Intervals> heads = List.of();
   private boolean lacking;
+  private @Nullable Group group;
+  private @Nullable OnceCut inner;
+
+  /** The group's elimination, if that is where the last decision stopped. */
+  private @Nullable Elimination stoppedIn;
 
   /** The last count needs a process of the roster that has yet to appear. */
   private boolean isAwaited;
@@ -64,6 +70,37 @@ public final class OnceCut {
     add(
         needed,
         groups.stream().map(group -> new Unit(group.stream().map(List::of).toList())).toList());
+  }
+
+  void needGroup(Group terms, OnceCut own) {
+    group = terms;
+    inner = own;
+    lacking |= watch.origin().mayLackAGroupsMatch();
+  }
+
+  /** The one that can say why the last decision found no match. */
+  public Elimination lastOf(Elimination outer) {
+    return stoppedIn == null ? outer : stoppedIn;
+  }
+
+  /** On a match, its starts join the intervals that every match of the watch needs. */
+  private Outcome decideGroup(Group terms, OnceCut own) {
+    var instance =
+        new Instance(
+            own.withParts(own.certain).stream().flatMap(each -> each.literals().stream()).toList());
+    terms.resume(instance, own.parts);
+    Outcome outcome = own.decide(terms.elimination);
+    terms.suspend(instance, own.parts);
+    if (outcome == Outcome.MATCHED) {
+      own.heads.forEach(head -> certain.add(OnceInterval.from(head)));
+    } else {
+      stoppedIn = terms.elimination;
+      lacking |=
+          own.needsARise()
+              || (outcome == Outcome.STARVED
+                  && own.parts.stream().anyMatch(TrackedIntervals::needsARise));
+    }
+    return outcome;
   }
 
   private void add(int needed, List<Unit> units) {
@@ -105,6 +142,12 @@ public final class OnceCut {
   }
 
   public Outcome decide(Elimination elimination) {
+    if (group != null && inner != null && !lacking) {
+      Outcome outcome = decideGroup(group, inner);
+      if (outcome != Outcome.MATCHED) {
+        return outcome;
+      }
+    }
     while (!lacking) {
       heads = withParts(certain);
       Outcome outcome = heads.isEmpty() ? Outcome.MATCHED : elimination.decide(heads);
@@ -130,7 +173,7 @@ public final class OnceCut {
   private List<Intervals> withParts(List<OnceInterval> others) {
     Map<Object, Intervals> all = new LinkedHashMap<>();
     parts.forEach(part -> all.put(part, part));
-    others.forEach(each -> all.putIfAbsent(each.literals(), each));
+    others.forEach(each -> all.putIfAbsent(each.inGroup() == null ? each.literals() : each, each));
     return List.copyOf(all.values());
   }
 

@@ -18,6 +18,7 @@ final class OnceInterval implements Intervals {
   private final long end;
   private final long through;
   private boolean dropped;
+  private @Nullable Intervals inGroup;
 
   private OnceInterval(Literal term, long start, long startWall, long end, long through) {
     this.term = term;
@@ -44,6 +45,18 @@ final class OnceInterval implements Intervals {
         term, 0, process.wallAt(0), end, rise == Breaks.NEVER ? through : Math.max(rise, through));
   }
 
+  /** What the head of a group's match is to the rest of the watch. */
+  static OnceInterval from(Intervals head) {
+    var since = from(head.literals().get(0), head.start(), head.startWall());
+    since.inGroup = head;
+    return since;
+  }
+
+  @Override
+  public @Nullable Intervals inGroup() {
+    return inGroup;
+  }
+
   /** Undoes {@link #drop}. */
   void restore() {
     dropped = false;
@@ -56,7 +69,7 @@ final class OnceInterval implements Intervals {
 
   @Override
   public boolean isEndless() {
-    return !term.negated();
+    return inGroup != null || !term.negated();
   }
 
   @Override
@@ -66,7 +79,7 @@ final class OnceInterval implements Intervals {
 
   @Override
   public List<Literal> literals() {
-    return List.of(term);
+    return inGroup == null ? List.of(term) : inGroup.literals();
   }
 
   @Override
@@ -121,7 +134,13 @@ final class OnceInterval implements Intervals {
 
   @Override
   public long number() {
-    return 1;
+    if (inGroup == null || inGroup.once() != null) {
+      return 1;
+    }
+    long later = inGroup.number();
+    boolean heldFromStart =
+        literals().stream().allMatch(Literal::negated) && !timeline().breaks().isForked();
+    return later != UNNUMBERED && heldFromStart ? later + 1 : later;
   }
 
   @Override

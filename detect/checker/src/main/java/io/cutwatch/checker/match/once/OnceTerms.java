@@ -34,18 +34,21 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.ToLongFunction;
+import java.util.function.LongConsumer;
 import org.agrona.collections.Int2IntHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps the {@link FirstRises} of one pattern, and says what they mean for a binding. */
 public final class OnceTerms {
   private static final int RISE_EFFORT = 10;
+  private static final int EVENTS_SEARCHED_FOR_AN_END = 10_000;
 
   private final WatchContext watch;
   private final RunIndex run;
   private final Share share;
-  private final ToLongFunction<Timeline> through;
+  private final Pattern pattern;
+  private final KeyIndex index;
+  private final @Nullable Group group;
   private final FirstRises rises;
 
   /** By the flag of the histories, the one that is derived from it. */
@@ -57,6 +60,7 @@ public final class OnceTerms {
   private final List<Atom> bound = new ArrayList<>();
 
   private final List<Scope> scopes = new ArrayList<>();
+  private final List<Scope> scopesInGroup = new ArrayList<>();
 
   // The last near miss, which is in no snapshot: a rise that came too soon for a newcomer.
   private @Nullable Atom missedTerm;
@@ -64,27 +68,43 @@ public final class OnceTerms {
   private long missedRise;
   private long missedBy;
 
-  /** {@code through}: up to which time it has been given a history's changes. */
-  public OnceTerms(
-      WatchContext watch, Pattern pattern, Share share, ToLongFunction<Timeline> through) {
+  public OnceTerms(WatchContext watch, Pattern pattern, Share share, KeyIndex index) {
     this.watch = watch;
+    this.pattern = pattern;
     this.share = share;
-    this.through = through;
+    this.index = index;
     run = watch.run();
     rises = new FirstRises(watch.shard().scratch());
+    group = watch.origin().condition().hasGroup() ? new Group(watch, pattern, index) : null;
     for (Atom atom : pattern.allAtoms().toList()) {
-      if (!atom.isOnce()) {
+      if (atom.isOnce()) {
+        add(atom);
+      } else if (!isInGroup(atom)) {
         plainFlags.set(atom.flag());
-        continue;
-      }
-      String source = DerivedFlag.shownName(atom.flagName());
-      derived.put(run.flagNames().find(source, FlagNames.isKeyed(atom.flag())), atom.flag());
-      if (atom.negated() || pattern.isLoose(atom)) {
-        scopes.add(new Scope(run, atom, pattern.termOf(atom)));
-      } else {
-        bound.add(atom);
       }
     }
+  }
+
+  private void add(Atom atom) {
+    String source = DerivedFlag.shownName(atom.flagName());
+    derived.put(run.flagNames().find(source, FlagNames.isKeyed(atom.flag())), atom.flag());
+    if (atom.negated() || pattern.isLoose(atom)) {
+      (isInGroup(atom) ? scopesInGroup : scopes).add(new Scope(run, atom, pattern.termOf(atom)));
+    } else {
+      bound.add(atom);
+    }
+  }
+
+  private boolean isInGroup(Atom atom) {
+    return pattern.termOf(atom).group() != null;
+  }
+
+  /** For a rise that the group needs, and that may not be the first, returns the same as take. */
+  public @Nullable Change takeForGroup(Change change, LongConsumer fell) {
+    int flag = derived.get(change.flag());
+    return group != null && group.take(change, fell) && share.needs(flag, change.key())
+        ? change.derive(flag, change.key(), true)
+        : null;
   }
 
   /** If the change is a first rise, returns it as one of the derived flag. */
@@ -98,9 +118,11 @@ public final class OnceTerms {
     return isFirst ? change.derive(flag, change.key(), true) : null;
   }
 
-  /** Whether no term without ONCE is about the change's flag. */
+  /** Whether only terms under ONCE are about the change's flag. */
   public boolean usesUp(Change change) {
-    return derived.containsKey(change.flag()) && !plainFlags.get(change.flag());
+    int flag = change.flag();
+    return !plainFlags.get(flag)
+        && (derived.containsKey(flag) || (group != null && group.reads(flag)));
   }
 
   /**
@@ -189,7 +211,7 @@ public final class OnceTerms {
   }
 
   /** The interval of NOT ONCE that last ended too soon, and the one that it missed; or none. */
-  public List<KeptInterval> lastMiss(KeyIndex index) {
+  public List<KeptInterval> lastMiss() {
     Atom term = missedTerm;
     if (term == null || PackedPoint.time(missedBy) == 0) {
       return List.of();
@@ -202,8 +224,8 @@ public final class OnceTerms {
     }
     var unrisen = new Literal(riser, true, term.flag(), term.flagName(), missedKey.text());
     return List.of(
-        kept(OnceInterval.until(unrisen, PackedPoint.time(missedRise), 0)),
-        kept(startedAt(starter, start, index)));
+        new KeptInterval(riser, Literal.spell(List.of(unrisen)), 0, PackedPoint.time(missedRise)),
+        startedAt(starter, start));
   }
 
   private boolean isRiseOfAFlag(Timeline process, long time) {
@@ -211,17 +233,24 @@ public final class OnceTerms {
     return plainFlags.get(flag) || derived.containsKey(flag);
   }
 
-  private Intervals startedAt(Timeline process, long time, KeyIndex index) {
-    EventCursor rise = EventCursor.after(process, time - 1);
-    int flag = plainFlags.get(rise.flag()) ? rise.flag() : derived.get(rise.flag());
-    var term = new Literal(process, false, flag, run.flagNames().name(flag), rise.key().text());
-    var own = new TrackedIntervals(List.of(term), index, through.applyAsLong(process));
-    own.moveTo(time);
-    return !term.isOnce() && own.findHead() ? own : OnceInterval.from(term, time, rise.wall());
-  }
-
-  private KeptInterval kept(Intervals head) {
-    return KeptInterval.ofHead(head, watch.outages());
+  /** It is read from the history, since the index may not have it. */
+  private KeptInterval startedAt(Timeline process, long time) {
+    EventCursor event = EventCursor.after(process, time - 1);
+    int source = event.flag();
+    Key key = event.key();
+    int flag = plainFlags.get(source) ? source : derived.get(source);
+    var term = new Literal(process, false, flag, run.flagNames().name(flag), key.text());
+    long end = KeptInterval.OPEN;
+    for (int left = flag == source ? EVENTS_SEARCHED_FOR_AN_END : 0;
+        left > 0 && event.hasNext();
+        left--, event.skip()) {
+      if (event.splits()
+          || (event.flag() == source && !event.raises() && event.key().equals(key))) {
+        end = event.time();
+        break;
+      }
+    }
+    return new KeptInterval(process, Literal.spell(List.of(term)), time, end);
   }
 
   private boolean isTooSoon(long rise, Newcomer newcomer) {
@@ -235,22 +264,38 @@ public final class OnceTerms {
             : newcomer.follows(rises.point(rise)));
   }
 
-  /** The intervals of an instance: its local parts, and those of its terms with ONCE. */
+  /** The intervals of an instance: its local parts, and those of its terms under ONCE. */
   public OnceCut cutOf(Binding binding, List<TrackedIntervals> parts) {
     var cut = new OnceCut(watch, parts);
-    for (Atom atom : bound) {
-      Literal term = binding.ground(atom);
-      long rise = rises.on(rowOf(atom, binding), term.process().number());
-      cut.need(1, rise == NULL ? List.of() : List.of(List.of(from(term, rise))));
+    fill(cut, binding, false);
+    if (group != null) {
+      var inner = new OnceCut(group.watch, group.partsOf(binding));
+      fill(inner, binding, true);
+      cut.needGroup(group, inner);
     }
-    for (Scope scope : scopes) {
+    return cut;
+  }
+
+  private void fill(OnceCut cut, Binding binding, boolean ofGroup) {
+    for (Atom atom : bound) {
+      if (isInGroup(atom) == ofGroup && !isOnlyForJoins(atom)) {
+        Literal term = binding.ground(atom);
+        long rise = rises.on(rowOf(atom, binding), term.process().number());
+        cut.need(1, rise == NULL ? List.of() : List.of(List.of(from(term, rise))));
+      }
+    }
+    for (Scope scope : ofGroup ? scopesInGroup : scopes) {
       if (scope.atom.negated()) {
         addUnrisen(scope, binding, cut);
       } else {
         addRisen(scope, binding, cut);
       }
     }
-    return cut;
+  }
+
+  /** It comes from a plain term of the group, and only says that the flag has risen. */
+  private boolean isOnlyForJoins(Atom atom) {
+    return isInGroup(atom) && !pattern.termOf(atom).once();
   }
 
   private OnceInterval from(Literal term, long rise) {
@@ -294,14 +339,20 @@ public final class OnceTerms {
     watch.shard().effort().spend(RISE_EFFORT);
     long rise = rises.on(row, term.process().number());
     return OnceInterval.until(
-        term, rise == NULL ? Breaks.NEVER : rises.time(rise), through.applyAsLong(term.process()));
+        term, rise == NULL ? Breaks.NEVER : rises.time(rise), index.through(term.process()));
   }
 
   public void save(Saver out) {
     rises.save(out);
+    if (group != null) {
+      group.save(out);
+    }
   }
 
   public void load(Loader in) {
     rises.load(in);
+    if (group != null) {
+      group.load(in);
+    }
   }
 }

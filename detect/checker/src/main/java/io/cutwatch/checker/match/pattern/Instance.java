@@ -22,11 +22,13 @@ public final class Instance {
   public Instance(Pattern pattern, Binding binding) {
     literals = new ArrayList<>(pattern.atoms().size());
     for (Atom atom : pattern.atoms()) {
-      literals.add(binding.ground(atom));
+      if (pattern.identifies(atom)) {
+        literals.add(binding.ground(atom));
+      }
     }
     quotas =
         pattern.hasQuotas()
-            ? pattern.looseAtoms().stream().map(binding::quota).toList()
+            ? pattern.looseAtoms().stream().filter(pattern::identifies).map(binding::quota).toList()
             : List.of();
     idHigh = hash(HIGH_SEED);
     idLow = hash(LOW_SEED) | 1;
@@ -110,7 +112,7 @@ public final class Instance {
   /** Whether it stands for many combinations of namesakes, each of which is due a detection. */
   public boolean mergesNamesakes() {
     return !quotas.isEmpty()
-        && quotas.stream().noneMatch(quota -> quota.counts() || quota.isOnce());
+        && quotas.stream().noneMatch(quota -> quota.counts() || quota.isUnderOnce());
   }
 
   public List<Quota> quotas() {
@@ -119,12 +121,11 @@ public final class Instance {
 
   /** The local parts, in an order that does not depend on the binding. ONCE is in none. */
   public List<List<Literal>> parts() {
-    return partsOf(literals);
+    return partsOf(literals.stream().filter(literal -> !literal.isUnderOnce()).toList());
   }
 
   public static List<List<Literal>> partsOf(List<Literal> literals) {
     List<Literal> sorted = new ArrayList<>(new LinkedHashSet<>(literals));
-    sorted.removeIf(Literal::isOnce);
     sorted.sort(Comparator.comparingInt(literal -> literal.process().number()));
     List<List<Literal>> parts = new ArrayList<>();
     List<Literal> part = List.of();

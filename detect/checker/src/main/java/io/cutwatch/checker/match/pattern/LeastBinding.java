@@ -201,12 +201,12 @@ public final class LeastBinding {
     }
     Set<Object> given = new HashSet<>();
     for (Atom atom : pattern.atoms()) {
-      if (binding.covers(atom)) {
+      if (binding.covers(atom) && pattern.identifies(atom)) {
         given.addAll(spelling.of(binding.ground(atom)));
       }
     }
     for (Atom atom : pattern.looseAtoms()) {
-      if (binding.keyOf(atom) != null) {
+      if (binding.keyOf(atom) != null && pattern.identifies(atom)) {
         given.addAll(spelling.of(binding.quota(atom)));
       }
     }

@@ -1,6 +1,7 @@
 package io.cutwatch.checker.match.pattern;
 
 import io.cutwatch.checker.derived.DerivedFlag;
+import io.cutwatch.checker.derived.GroupFlag;
 import io.cutwatch.checker.derived.OnceFlag;
 import io.cutwatch.checker.derived.PairedGauge;
 import io.cutwatch.checker.index.FlagNames;
@@ -36,8 +37,9 @@ public record Literal(Timeline process, boolean negated, int flag, String flagNa
     return 31 * (31 * process.number() + flag) + key.hashCode();
   }
 
-  public boolean isOnce() {
-    return OnceFlag.isNamed(flagName);
+  /** Whether it is in no local part of the watch itself. */
+  boolean isUnderOnce() {
+    return OnceFlag.isNamed(flagName) || GroupFlag.isNamed(flagName);
   }
 
   /** The same term on another process. */

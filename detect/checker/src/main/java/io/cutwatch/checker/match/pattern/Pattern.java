@@ -57,7 +57,7 @@ public final class Pattern {
 
   /** An empty cast leaves every name open. */
   public Pattern(Condition given, Map<String, Timeline> cast, FlagNames flags) {
-    proxies = new Proxies(FlagsOnly.derived(given));
+    proxies = new Proxies(given);
     condition = proxies.condition();
     hasGauges = given.hasGauges();
     hasOnce = given.hasOnce();
@@ -106,7 +106,8 @@ public final class Pattern {
   private static Pattern recordedOf(Condition given, Map<String, Timeline> cast, FlagNames flags) {
     Condition recorded = FlagsOnly.recorded(given);
     return new Pattern(
-        recorded.withTerms(recorded.terms().stream().map(term -> term.withOnce(false)).toList()),
+        recorded.withTerms(
+            recorded.terms().stream().map(term -> term.withOnce(false).in(null)).toList()),
         given.hasOnce() ? Map.of() : cast,
         flags);
   }
@@ -125,7 +126,7 @@ public final class Pattern {
 
   private void expand(int index, Term term, Map<String, Timeline> cast, FlagNames flags) {
     Operand operand = term.process();
-    boolean once = OnceFlag.isNamed(term.flag());
+    boolean once = OnceFlag.isNamed(term.flag()) || term.group() != null;
     if (operand instanceof Variable) {
       atoms.add(atom(index, flags, null, number(operand)));
     } else if (operand instanceof AtLeast some) {
@@ -311,6 +312,11 @@ public final class Pattern {
 
   public boolean hasHolds() {
     return condition.terms().stream().anyMatch(Term::countsHolds);
+  }
+
+  /** False if another atom of its term tells instances apart, as in a group. */
+  boolean identifies(Atom atom) {
+    return !hasOnce || !atom.isOnce() || termOf(atom).group() == null;
   }
 
   public boolean isLoose(Atom atom) {

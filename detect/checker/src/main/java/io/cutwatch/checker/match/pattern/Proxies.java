@@ -3,7 +3,7 @@ package io.cutwatch.checker.match.pattern;
 import static io.cutwatch.checker.match.pattern.Atom.NO_VARIABLE;
 
 import io.cutwatch.checker.derived.DerivedFlag;
-import io.cutwatch.checker.derived.OnceFlag;
+import io.cutwatch.checker.derived.FlagsOnly;
 import io.cutwatch.watch.Condition;
 import io.cutwatch.watch.Name;
 import io.cutwatch.watch.Operand;
@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Any process of a name can meet a term with ONCE, whichever meets the name's other terms. So such
  * a term gets a <em>proxy</em>: a process variable of its own, which must have the name of what the
- * watch wrote, may equal any other, and is never reported.
+ * watch wrote, may equal any other, and is never reported. The plain terms of a group share one for
+ * each name.
  */
 public final class Proxies {
   private final Condition condition;
@@ -34,28 +35,28 @@ public final class Proxies {
   private long proxies;
   private long tied;
 
-  /** For a condition with derived flags. */
   Proxies(Condition given) {
     Set<Operand> taken = new HashSet<>();
-    given.terms().stream()
-        .filter(term -> !OnceFlag.isNamed(term.flag()))
-        .forEach(term -> taken.add(term.process()));
+    given.sides().filter(term -> !term.once()).forEach(term -> taken.add(term.process()));
     Map<String, Operand> written = new HashMap<>();
     List<Term> terms = new ArrayList<>();
     for (Term term : given.terms()) {
       Operand process = term.process();
-      if (OnceFlag.isNamed(term.flag())
-          && !term.negated()
-          && (process instanceof Name || (process instanceof Variable && !taken.add(process)))) {
-        var proxy = new Variable(DerivedFlag.MARK + written.size());
+      boolean hasItsOwn =
+          term.once()
+              && !term.negated()
+              && (process instanceof Name || (process instanceof Variable && !taken.add(process)));
+      boolean sharesOne = term.group() != null && !term.once() && process instanceof Name;
+      if (hasItsOwn || sharesOne) {
+        var proxy = new Variable(DerivedFlag.MARK + (sharesOne ? "@" + process : terms.size()));
         written.put(proxy.name(), process);
-        terms.add(new Term(false, term.flag(), term.key(), proxy));
+        terms.add(term.on(proxy));
       } else {
         terms.add(term);
       }
     }
-    condition = written.isEmpty() ? given : given.withTerms(terms);
-    variables = variablesOf(terms);
+    condition = FlagsOnly.derived(written.isEmpty() ? given : given.withTerms(terms));
+    variables = variablesOf(condition.terms());
     principals = new int[variables.size()];
     names = new String[variables.size()];
     for (int i = 0; i < variables.size(); i++) {
@@ -77,6 +78,7 @@ public final class Proxies {
         .toList();
   }
 
+  /** With proxies, and with derived flags. */
   Condition condition() {
     return condition;
   }

@@ -1,5 +1,6 @@
 package io.cutwatch.checker.match.pattern;
 
+import io.cutwatch.checker.derived.GroupFlag;
 import io.cutwatch.checker.derived.OnceFlag;
 import io.cutwatch.checker.index.Hashes;
 import io.cutwatch.watch.AllBut;
@@ -18,8 +19,8 @@ public record Quota(Operand processes, FlagValue value) {
     return processes instanceof AtLeast || processes instanceof AllBut;
   }
 
-  boolean isOnce() {
-    return OnceFlag.isNamed(value.flagName());
+  boolean isUnderOnce() {
+    return OnceFlag.isNamed(value.flagName()) || GroupFlag.isNamed(value.flagName());
   }
 
   /** Whether it names the literal's process, and asks the same of it. */

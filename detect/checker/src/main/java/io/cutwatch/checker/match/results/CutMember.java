@@ -14,12 +14,14 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A head of a match, as it was when it was judged. See {@link Intervals} for its times.
  *
+ * @param until the position of {@code end}, as far as its history had been read
  * @param unread the starts have heard of at most so many further events. See {@link UnreadTails}
  * @param entry complete but for its clock
  */
@@ -27,6 +29,7 @@ record CutMember(
     Timeline timeline,
     long start,
     long end,
+    long until,
     boolean startsAtDeath,
     @Nullable Death death,
     long unread,
@@ -53,9 +56,14 @@ record CutMember(
             .collect(Collectors.groupingBy(Timeline::process, Collectors.counting()));
     var tails = new UnreadTails(shard, heads);
     List<CutMember> members = new ArrayList<>();
-    for (Intervals head : sorted) {
+    List<Intervals> group =
+        heads.stream().map(Intervals::inGroup).filter(Objects::nonNull).toList();
+    for (Intervals member : sorted) {
+      Intervals head = Objects.requireNonNullElse(member.inGroup(), member);
       Timeline timeline = head.timeline();
-      long unread = tails.mostHeardOf(head);
+      long unread = tails.mostHeardOf(member);
+      long until = timeline.positionAt(member.end() - 1) + 1;
+      boolean inGroup = member.inGroup() != null;
       var entry =
           new CutEntry(
               Proof.label(timeline, histories.getOrDefault(timeline.process(), 0L) > 1),
@@ -63,23 +71,29 @@ record CutMember(
               numbers[members.size()],
               head.isNumberABound(),
               head.startPosition(),
-              timeline.positionAt(head.end() - 1) + 1 + unread,
+              (inGroup && !head.isEndless())
+                  ? timeline.positionAt(head.end() - 1) + 1
+                  : until + unread,
               Map.of(),
               false,
               head.isOpen(),
               !head.isEndless() && head.once() == null && hadExited(head),
               Gaps.wall(head.isEndless() ? head.startWall() : outages.startMicros(head)),
-              head.isEndless() ? null : Gaps.wall(endWall(head, heads, shard, outages)),
+              head.isEndless()
+                  ? null
+                  : Gaps.wall(endWall(head, inGroup ? group : heads, shard, outages)),
               hasStartingEvent(head) ? timeline.noteAt(head.start()) : null,
               timeline.unstamped(),
               head.values(),
               head.hold(),
-              head.once());
+              head.once(),
+              inGroup ? true : null);
       members.add(
           new CutMember(
               timeline,
               head.start(),
-              head.end(),
+              member.end(),
+              until,
               head.startsAtDeath(),
               head.death(),
               unread,
@@ -121,11 +135,6 @@ record CutMember(
 
   String label() {
     return entry.process();
-  }
-
-  /** As far as its history had been read. */
-  long until() {
-    return entry.until() - unread;
   }
 
   boolean isTainted() {

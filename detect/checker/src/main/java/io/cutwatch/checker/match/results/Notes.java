@@ -59,6 +59,7 @@ public final class Notes {
         entry.unstamped(),
         entry.values(),
         entry.hold(),
-        entry.once());
+        entry.once(),
+        entry.inGroup());
   }
 }

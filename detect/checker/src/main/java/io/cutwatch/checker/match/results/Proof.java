@@ -220,8 +220,28 @@ public final class Proof {
           sweep != null && sweep.hasClock(cut.size())
               ? sweptClock(sweep, cut.size())
               : clockOf(List.of(member), pastOf(member));
-      cut.add(member.entry().withClock(clock, bound));
+      cut.add(member.entry().withClock(withinGroup(member, clock), bound));
     }
+  }
+
+  /**
+   * A bound allows for no end in the group. But the group's match shows that its starts follow
+   * none.
+   */
+  private Map<String, Long> withinGroup(CutMember start, Map<String, Long> clock) {
+    if (!start.entry().standsInGroup()) {
+      return clock;
+    }
+    Map<String, Long> least = new LinkedHashMap<>(clock);
+    members.stream()
+        .map(CutMember::entry)
+        .filter(entry -> entry.standsInGroup() && !entry.neverEnds())
+        .forEach(
+            entry ->
+                least.computeIfPresent(
+                    entry.process(), (name, heard) -> Math.min(heard, entry.until() - 1)));
+    least.values().removeIf(heard -> heard == 0);
+    return least;
   }
 
   /** Sets {@link #bound}. */

@@ -23,21 +23,25 @@ public final class ProofCheck {
   /** Null if it passes. */
   public static @Nullable Flaw flawOf(
       Detection found, Arming arming, Condition condition, Clocks clocks) {
-    if (!isConcurrent(found)) {
+    List<CutEntry> outer = found.cut().stream().filter(entry -> !entry.standsInGroup()).toList();
+    List<CutEntry> group = found.cut().stream().filter(CutEntry::standsInGroup).toList();
+    if (!outlast(outer, found.cut(), found.join()) || !outlast(group, group, null)) {
       return Flaw.NOT_CONCURRENT;
     }
-    if (!isInTime(found.cut(), arming.spec().sinceMicros(), condition, clocks)) {
+    if (!isInTime(outer, arming.spec().sinceMicros(), condition, clocks)
+        || (!group.isEmpty() && !isInTime(group, null, condition.group(), clocks))) {
       return Flaw.NOT_IN_TIME;
     }
     return arming.admits(found) ? null : Flaw.NOT_WHILE_ARMED;
   }
 
-  private static boolean isConcurrent(Detection found) {
+  private static boolean outlast(
+      List<CutEntry> ends, List<CutEntry> starts, @Nullable Map<String, Long> join) {
     Map<String, Long> untils =
-        found.cut().stream()
+        ends.stream()
             .filter(entry -> !entry.neverEnds())
             .collect(Collectors.toMap(CutEntry::process, CutEntry::until, Math::min));
-    return Stream.concat(Stream.ofNullable(found.join()), found.cut().stream().map(CutEntry::clock))
+    return Stream.concat(Stream.ofNullable(join), starts.stream().map(CutEntry::clock))
         .flatMap(clock -> clock.entrySet().stream())
         .allMatch(heard -> heard.getValue() < untils.getOrDefault(heard.getKey(), Long.MAX_VALUE));
   }

@@ -217,6 +217,9 @@ public final class Origin {
 
   /** Trimmed history in which the watch may have a match that it never reported. */
   public List<Gap> gaps() {
+    if (mayLackAGroupsMatch()) {
+      return List.of(base.trimmedUnwatched());
+    }
     // What never ends is not too old for any arming.
     boolean lacksRises =
         isBlind() && (condition.hasOnce() || condition.terms().stream().anyMatch(Term::isTwice));
@@ -255,6 +258,11 @@ public final class Origin {
   /** Whether the watch was added after a trim, so that its counts may be too low. */
   public boolean isBlind() {
     return coverage.blindMicros() != null;
+  }
+
+  /** No base keeps what a group needs, so a watch with one keeps all. But it may come too late. */
+  public boolean mayLackAGroupsMatch() {
+    return condition.hasGroup() && base.cutoffs().stream().anyMatch(at -> at.time() > 0);
   }
 
   /** Whether a first rise of this flag may have been trimmed before the watch was added. */

@@ -250,14 +250,14 @@ final class Decider extends QueuedDecisions {
       outcome = cut == null ? elimination.decide(parts) : cut.decide(elimination);
     }
     List<? extends Intervals> heads = cut == null ? parts : cut.heads();
-    boolean takenOver = outcome == Outcome.UNDECIDED && elimination.diedTooSoon() != null;
+    Elimination last = cut == null ? elimination : cut.lastOf(elimination);
+    boolean takenOver = outcome == Outcome.UNDECIDED && last.diedTooSoon() != null;
     if ((outcome == Outcome.STARVED || takenOver) && parts.size() > 1) {
       index.lastMiss().starved(instance.literals(), index.newcomer().start());
     }
-    boolean leftToWatch =
-        outcome == Outcome.UNDECIDED && outset.leavesToWatch(elimination.awaited());
+    boolean leftToWatch = outcome == Outcome.UNDECIDED && outset.leavesToWatch(last.awaited());
     // Another cast of the watch can give the same instance.
-    if (awaitsRise(outcome, parts)
+    if (awaitsRise(outcome, last, parts)
         || (cut != null && cut.needsARise())
         || (leftToWatch && known == NULL)
         || watch.isDetected(instance)
@@ -301,25 +301,25 @@ final class Decider extends QueuedDecisions {
     if (outcome == Outcome.INTERRUPTED) {
       retries.makeReady(pendingInstance);
     } else if (outcome == Outcome.STARVED
-        && elimination.starved() instanceof TrackedIntervals part
+        && last.starved() instanceof TrackedIntervals part
         && part.lack() == Lack.FALL) {
       if (owners == null || !owners.takeBack(pendingInstance, binding, part.blockingTrack())) {
         retries.hang(pendingInstance, part.blockingTrack());
       }
     } else {
       retries.park(pendingInstance);
-      retries.wakeAt(pendingInstance, outcome == Outcome.UNDECIDED ? elimination.unseen() : null);
+      retries.wakeAt(pendingInstance, outcome == Outcome.UNDECIDED ? last.unseen() : null);
     }
   }
 
   /** A rise proposes the instance again, so it need not be kept. */
-  private boolean awaitsRise(Outcome outcome, List<TrackedIntervals> parts) {
+  private static boolean awaitsRise(
+      Outcome outcome, Elimination last, List<TrackedIntervals> parts) {
     if (outcome == Outcome.UNDECIDED) {
-      Intervals dead = elimination.diedTooSoon();
+      Intervals dead = last.diedTooSoon();
       return dead != null && dead.literals().stream().anyMatch(term -> !term.negated());
     }
-    return outcome == Outcome.STARVED
-        && parts.stream().anyMatch(part -> !part.findHead() && part.lack() == Lack.RISE);
+    return outcome == Outcome.STARVED && parts.stream().anyMatch(TrackedIntervals::needsARise);
   }
 
   @Override

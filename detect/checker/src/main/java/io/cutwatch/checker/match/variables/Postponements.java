@@ -16,8 +16,8 @@ import io.cutwatch.checker.scratch.FreeLists;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
 import io.cutwatch.checker.scratch.Scratch;
+import io.cutwatch.history.Death;
 import io.cutwatch.history.HistoryFormat;
-import io.cutwatch.model.Clocks;
 import io.cutwatch.model.Clocks.Distance;
 import java.util.Arrays;
 import java.util.function.Consumer;
@@ -38,6 +38,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class Postponements {
   private static final long SHORTEST_WAIT_MICROS = 50_000;
+
+  /** The first look comes no sooner than this many of those, unless time is short. */
+  private static final int FIRST_WAITS = 16;
 
   /** Each waits four times as long as the one before. */
   private static final int QUEUES = 12;
@@ -66,6 +69,8 @@ final class Postponements {
 
   /** The latest wall time that it has been told of. */
   private long now = HistoryFormat.NO_WALL;
+
+  private long sightedVersion = -1;
 
   /** Null unless the watch has FOR, and only NOT ONCE can end. */
   static @Nullable Postponements of(
@@ -96,16 +101,18 @@ final class Postponements {
     now = Math.max(now, wall);
   }
 
-  /** Once the run has finished, all are due. */
+  /** A process may have lived until it was found dead. */
   void passToLastSighting() {
+    sightedVersion = run.version();
     if (isEmpty()) {
       return;
     }
     effort.spend(run.opened().size());
     for (Timeline each : run.opened()) {
       passTo(each.readProgress().unreadBytes() == 0 ? each.lastAliveWall() : each.latestWall());
+      Death death = each.deathBefore(each.known() + 1);
+      passTo(death == null ? now : death.deadByMicros());
     }
-    passTo(run.facts().finished() ? Clocks.FOREVER : now);
   }
 
   /** Returns false if the newcomer's proposal is due already. */
@@ -130,7 +137,10 @@ final class Postponements {
       return -1;
     }
     long due = run.clocks().earliest(startWall, -watch.limits().slackMicros(), Distance.APART);
-    long most = due <= now ? 0 : Math.min(due - now, Math.max(shortestWait, 3 * (now - startWall)));
+    long most =
+        due <= now
+            ? 0
+            : Math.min(due - now, Math.max(FIRST_WAITS * shortestWait, 3 * (now - startWall)));
     int queue = -1;
     while (queue + 1 < QUEUES && waitOf(queue + 1) <= most) {
       queue++;
@@ -192,9 +202,8 @@ final class Postponements {
   }
 
   boolean hasAnyDue() {
-    return run.facts().finished()
-        ? !isEmpty()
-        : IntStream.range(0, QUEUES).anyMatch(this::hasWoken);
+    boolean mayLag = run.facts().finished() && sightedVersion != run.version();
+    return mayLag ? !isEmpty() : IntStream.range(0, QUEUES).anyMatch(this::hasWoken);
   }
 
   boolean isEmpty() {

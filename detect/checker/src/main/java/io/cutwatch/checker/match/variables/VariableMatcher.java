@@ -445,7 +445,7 @@ public final class VariableMatcher implements Matcher {
       return;
     }
     if ((holds != null && holds.take(change))
-        || (once != null && once.take(change, this::raise, proposer))) {
+        || (once != null && once.take(change, this::raise, fell, proposer))) {
       return;
     }
     if (change.clearsFlags()) {
@@ -636,7 +636,7 @@ public final class VariableMatcher implements Matcher {
       return searched(holds.lastMiss());
     }
     List<KeptInterval> values = gauges == null ? List.of() : searched(gauges.lastMiss());
-    values = values.isEmpty() && once != null ? once.terms.lastMiss(index) : values;
+    values = values.isEmpty() && once != null ? once.terms.lastMiss() : values;
     return values.isEmpty() ? index.lastMiss().intervals(pattern, index, changes::through) : values;
   }
 
