@@ -1,5 +1,6 @@
 package io.cutwatch.checker.index;
 
+import io.cutwatch.model.Pieces;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -17,6 +18,9 @@ final class Cursors {
 
   private static final int MAX_TASKS = 32;
 
+  /** Each task knows only of the room that it takes itself, so few pages may wait for them. */
+  private static final int ROOM_PER_ARRIVALS = 8;
+
   /**
    * What a pass reads.
    *
@@ -27,11 +31,12 @@ final class Cursors {
   record Plan(BitSet due, BitSet inStep, long untilTime, long bytes) {}
 
   /** The heap that all its {@link ReadAhead}s take. */
-  long aheadBytes;
+  private long aheadBytes;
 
   private final RunIndex run;
   private final ReadTables tables;
   private final PageLog log;
+  private final Arrivals arrivals;
   private final List<HistoryReader> readers = new ArrayList<>();
 
   // Of the last pass that began.
@@ -44,6 +49,16 @@ final class Cursors {
     this.run = run;
     this.tables = tables;
     this.log = log;
+    arrivals = new Arrivals(tables);
+  }
+
+  /** Takes a page with each piece's timeline, as far as the {@link ReadAhead}s have this room. */
+  void offer(Pieces page, int[] timelines, long roomBytes) {
+    arrivals.add(page, timelines);
+    if (arrivals.heapBytes() > roomBytes / ROOM_PER_ARRIVALS) {
+      aheadBytes += arrivals.keep(0, 1, aheadBytes, roomBytes);
+      arrivals.clear();
+    }
   }
 
   /** Returns the pass's tasks. The {@link ReadAhead}s should take about so much of the heap. */
@@ -53,9 +68,10 @@ final class Cursors {
     mostBytes = MOST_PASSES * run.passBytes();
     bytesInStep = 0;
     // Busy histories fetch most often, and so get most of the room.
-    double growth = aheadBytes > roomBytes ? 0.5 : aheadBytes > roomBytes / 2 ? 1 : 2;
+    long heldBytes = aheadBytes + arrivals.heapBytes();
+    double growth = heldBytes > roomBytes ? 0.5 : heldBytes > roomBytes / 2 ? 1 : 2;
     long firstBytes = roomBytes / 4 / plan.due.cardinality();
-    var work = new DecodeTask.Work(this, plan, firstBytes, growth, readerCount);
+    var work = new DecodeTask.Work(this, plan, roomBytes, firstBytes, growth, readerCount);
     while (readers.size() < readerCount) {
       readers.add(new HistoryReader(run, tables, log));
     }
@@ -66,6 +82,11 @@ final class Cursors {
     List<Runnable> all = new ArrayList<>(tasks);
     all.addAll(log.beginPass());
     return all;
+  }
+
+  /** As {@link Arrivals#keep}, for a task of the pass. */
+  long keepArrivals(int task, long roomBytes) {
+    return arrivals.keep(task, readerCount, aheadBytes, roomBytes);
   }
 
   synchronized void countInStep(long bytes) {
@@ -80,6 +101,7 @@ final class Cursors {
   long endPass() {
     tasks.forEach(task -> aheadBytes += task.heapBytesTaken);
     tasks.clear();
+    arrivals.clear();
     return bytesInStep;
   }
 

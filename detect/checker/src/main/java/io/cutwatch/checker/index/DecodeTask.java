@@ -21,7 +21,12 @@ final class DecodeTask implements Runnable {
    * @param fetchGrowth each further fetch is so many times as long as the last
    */
   record Work(
-      Cursors cursors, Cursors.Plan plan, long firstFetchBytes, double fetchGrowth, int tasks) {}
+      Cursors cursors,
+      Cursors.Plan plan,
+      long roomBytes,
+      long firstFetchBytes,
+      double fetchGrowth,
+      int tasks) {}
 
   private final RunIndex run;
   private final ReadTables tables;
@@ -52,6 +57,7 @@ final class DecodeTask implements Runnable {
 
   @Override
   public void run() {
+    heapBytesTaken = work.cursors.keepArrivals(number, work.roomBytes);
     BitSet due = work.plan.due();
     for (int first = due.nextSetBit(0); first >= 0; ) {
       int end = first - Band.slotOf(first) + Band.TIMELINES;

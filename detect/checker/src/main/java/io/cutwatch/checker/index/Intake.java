@@ -44,9 +44,6 @@ final class Intake {
 
   private long memoryBytes;
 
-  @SuppressWarnings("UnusedVariable") // Written so that the compiler keeps the loads.
-  private long touched;
-
   Intake(RunIndex run, long memoryBytes) {
     this.run = run;
     this.memoryBytes = memoryBytes;
@@ -94,51 +91,15 @@ final class Intake {
   void offer(Pieces page) {
     int[] timelines = run.numbers().ofEach(page.histories(), page.count());
     run.addNamedTimelines();
-    long roomBytes = maxAheadBytes();
-    touch(timelines);
     for (int i = 0; i < page.count(); i++) {
       if (timelines[i] != HistoryNumbers.NONE) {
         grow(timelines[i], page.offsets()[i] + page.lengths()[i], page.aliveMicros()[i]);
-        keep(timelines[i], page, i, roomBytes);
       }
+    }
+    if (hasBacklog()) {
+      cursors.offer(page, timelines, maxAheadBytes());
     }
     run.changed();
-  }
-
-  /** In a loop of their own, the cache misses overlap. */
-  private void touch(int[] timelines) {
-    for (int timeline : timelines) {
-      if (timeline != HistoryNumbers.NONE) {
-        counts.moveTo(timeline);
-        ReadAhead ahead = run.tables().readAheads[timeline];
-        touched += counts.unreadBytes() + (ahead == null ? 0 : ahead.touchEnd());
-      }
-    }
-  }
-
-  /** A history that is level has some more room, so that a flood does not crowd it out. */
-  private void keep(int timeline, Pieces page, int piece, long roomBytes) {
-    ReadAhead ahead = run.tables().readAheads[timeline];
-    long next = ahead == null ? counts.readBytes() : ahead.end();
-    long known = next - counts.place(page.offsets()[piece]);
-    if (known < 0
-        || known >= page.lengths()[piece]
-        || counts.isInPrelude(next)
-        || counts.unreadBytes() == 0
-        || cursors.aheadBytes >= (ahead == null ? roomBytes + roomBytes / 4 : roomBytes)) {
-      return;
-    }
-    if (ahead == null) {
-      ahead = new ReadAhead(next);
-      run.tables().readAheads[timeline] = ahead;
-    }
-    cursors.aheadBytes -= ahead.heapBytes();
-    ahead.append(
-        page.bytes(),
-        page.starts()[piece] + (int) known,
-        page.lengths()[piece] - (int) known,
-        counts.readBytes());
-    cursors.aheadBytes += ahead.heapBytes();
   }
 
   private long maxAheadBytes() {

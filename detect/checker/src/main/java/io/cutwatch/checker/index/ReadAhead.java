@@ -66,11 +66,6 @@ final class ReadAhead {
     return reader.read(bytes, from, Math.min(length, from + MOST_AT_ONCE), untilTime);
   }
 
-  /** As {@link #touch}, for where it will {@link #append}. */
-  int touchEnd() {
-    return bytes[Math.min(bytes.length - 1, length)];
-  }
-
   /** Loads the next bytes into the processor's cache. The result means nothing. */
   int touch(ByteCounts counts) {
     int last = bytes.length - 1;
