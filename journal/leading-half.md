@@ -65,4 +65,5 @@ Beside a fault that gives 8,000 detections a second, a cheap watch had a p99 of 
 - **The checker's thread still stops for upkeep.** In a replay of the fleet, beginning a snapshot took 34 to 79 ms. A survey took 0.7 to 1.4 s, in slices of up to 73 ms. Both now wait for a burst to end, which was not timed alone.
 - **A checker that is behind uses 60% of eight cores** on `big`. Of 61 ns a record, 14 are on its own thread, and 9 of those copy pieces for each history. The batch of shards and encoding is 83% full.
 - **A shard that waits for a disk or a store still holds up its step.** In the live fleet, reads of the store took at most 21 ms of any second that was looked at, so [views](no-barrier.md#what-is-left) were not built.
+  After hosts had been cut off on separate machines, though, all four threads of a racer waited for old blocks in 11 of 20 samples. So each millisecond of such waits now brings in a spare thread. That was not timed.
 - **A run near a share's capacity is not split.** 10,030 processes at 8M messages a second, on six nodes of four cores, were 1 to 2 s behind after 40 s, and gaining.

@@ -85,14 +85,17 @@ final class PaceMeter {
     return storeReadNanos.sum() + (encoding.isEmpty() ? 0 : stages.elapsedNanos(encoding.get(0)));
   }
 
-  HistorySource countReads(HistorySource source) {
+  /** It also tells the runner of its tasks' waits. */
+  HistorySource countReads(HistorySource source, TaskRunner runner) {
     return new HistorySource() {
       @Override
       public void read(long history, long offset, byte[] into, int length) {
         long startNanos = nanoTime.getAsLong();
         source.read(history, offset, into, length);
+        long nanos = nanoTime.getAsLong() - startNanos;
         storeReads.increment();
-        storeReadNanos.add(nanoTime.getAsLong() - startNanos);
+        storeReadNanos.add(nanos);
+        runner.taskHasWaited(nanos);
       }
 
       @Override

@@ -3,6 +3,7 @@ package io.cutwatch.node.checking;
 import io.cutwatch.api.Timing;
 import io.cutwatch.checker.Checker;
 import io.cutwatch.checker.Lead;
+import io.cutwatch.checker.TaskRunner;
 import io.cutwatch.checker.base.TrimmedUnreadException;
 import io.cutwatch.checker.base.UnknownBaseException;
 import io.cutwatch.checker.explain.Inquiry;
@@ -292,14 +293,11 @@ final class RunChecker implements Agent {
     turns.admitted(nowNanos);
     var outbox = new Outbox(context.ledger(), job.run(), this::isFirst, stopwatch::found, wake);
     outbox.fitInto(memoryBytes);
-    var source = pace.countReads(HistoryUnreadable.thrownBy(context.histories(), job.run()));
+    TaskRunner runner = context.scheduler().newRunner(this::urgency, pace.stages);
+    var source =
+        pace.countReads(HistoryUnreadable.thrownBy(context.histories(), job.run()), runner);
     var supplies =
-        new Resumption.Supplies(
-            source,
-            memoryBytes,
-            pace.watch(context.scheduler().newRunner(this::urgency, pace.stages)),
-            outbox,
-            this::fits);
+        new Resumption.Supplies(source, memoryBytes, pace.watch(runner), outbox, this::fits);
     inquest.opened(wake);
     Checker checker = resumption.open(supplies, nowNanos);
     if (checker == null) {
