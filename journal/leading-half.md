@@ -49,6 +49,18 @@ One checker on four cores got the fleet's recording at its own pace, with the id
 
 **A wrong guess.** The long rounds were to save much CPU. But the second racer had those already, and the pair only shares the proofs more evenly.
 
+## The longest shard
+
+The pool of 676 watches has four parts, so a racer leads two. They shared their shards with a part of every other divided watch. These are counts of effort over the steps of the replay's bursts, one run each.
+
+| the pool | the longest shard's part of a step | verdict |
+| --- | --- | --- |
+| four parts, beside the divided watches | 43 and 44% | |
+| eight parts | 33% | No: it doubles the members' parts, for which snapshots, surveys and `status` pay |
+| **four parts, beside the whole watches** | **37%** | Chosen. Its time was not told from the noise |
+
+Steps with no input were suspected too, but they take 0.5% of the replay's time.
+
 ## Two rules that had not been timed
 
 | rule | with it | without | verdict |

@@ -188,9 +188,10 @@ final class Watches {
       int hash = first.range.kinship().terms().toString().hashCode();
       return List.of(shards.get(divided + Math.floorMod(hash, divided)));
     }
-    return shards.subList(
-        divided,
-        divided + Math.min(parts(), clan.size() > SMALL_CLAN ? SMALL_RUN_PARTS : MAX_SHARDS));
+    // Beside the parts of every other divided watch, its few would be the longest tasks.
+    return clan.size() > SMALL_CLAN && parts() > SMALL_RUN_PARTS
+        ? shards.subList(0, SMALL_RUN_PARTS)
+        : shards.subList(divided, divided + parts());
   }
 
   /** Call between reading and the shards' turns. */
