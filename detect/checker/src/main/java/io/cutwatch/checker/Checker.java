@@ -510,10 +510,12 @@ public final class Checker {
 
   /**
    * For each watch, a way to tell where its current arming stands, with the gaps of its ended ones.
-   * Steps may come in between. A watch that has been removed since gives nothing.
+   * Steps may come in between, and the gaps of the whole run are those of this moment. A watch that
+   * has been removed since gives nothing.
    */
   public List<Supplier<Optional<WatchProgress>>> progressOfEach() {
     long lagBytes = run.lagBytes();
+    RunGaps runGaps = gaps();
     var suggestions = new Suggestions(run);
     Map<String, List<String>> ended =
         watches
@@ -529,16 +531,18 @@ public final class Checker {
                 () ->
                     watches
                         .find(name)
-                        .map(watch -> watch.progress(lagBytes, gaps(), suggestions))
-                        .map(own -> own.withGaps(gapsOf(ended.getOrDefault(name, List.of())))))
+                        .map(watch -> watch.progress(lagBytes, runGaps, suggestions))
+                        .map(
+                            own ->
+                                own.withGaps(gapsOf(ended.getOrDefault(name, List.of()), runGaps))))
         .toList();
   }
 
-  private Stream<List<Gap>> gapsOf(List<String> armings) {
+  private Stream<List<Gap>> gapsOf(List<String> armings, RunGaps runGaps) {
     return armings.stream()
         .flatMap(key -> watches.find(key).stream())
         .flatMap(arming -> arming.shares.stream())
-        .map(share -> share.gaps(gaps()));
+        .map(share -> share.gaps(runGaps));
   }
 
   /**

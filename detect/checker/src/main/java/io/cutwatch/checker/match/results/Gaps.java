@@ -35,12 +35,14 @@ public final class Gaps {
     RunFacts facts = run.facts();
     found.addRunGaps(facts);
     found.addLosses(run);
-    Set<String> present = new HashSet<>();
+    Set<String> unopened = new HashSet<>();
     facts.losses().stream()
         .filter(loss -> loss.history() == null)
-        .forEach(loss -> present.add(loss.process()));
+        .forEach(loss -> unopened.add(loss.process()));
     for (Timeline timeline : run.all()) {
-      present.add(found.nameOf(timeline));
+      if (!timeline.isOpened()) {
+        unopened.add(found.nameOf(timeline));
+      }
       found.addHoles(timeline, Long.MAX_VALUE);
       found.addTail(timeline, facts.finished());
     }
@@ -49,7 +51,10 @@ public final class Gaps {
     if (roster != null) {
       run.base()
           .forgotten()
-          .lacking(roster.stream().filter(process -> !present.contains(process)).toList())
+          .lacking(
+              roster.stream()
+                  .filter(process -> run.named(process).isEmpty() && !unopened.contains(process))
+                  .toList())
           .forEach(process -> found.gaps.add(Gap.late(process, "process has not appeared")));
     }
     return List.copyOf(found.gaps);
