@@ -6,7 +6,7 @@ package io.cutwatch.checker.index;
  *
  * @param turnEffort a share's turn has at least so much {@link Effort}
  * @param partsToSkipAhead a watch without variables jumps from start to start with so many parts
- * @param scoreToLogHolders a flag's keys get logs of their holders above this score of overlaps
+ * @param scoreOfReaders a flag is taken for that of readers above this score of overlaps
  * @param proposalsToRemember fewer are cheaper to propose again than to remember
  * @param lingerNanos an arming that has ended keeps its state so long, since history is often late
  * @param mostAtOnce see {@link #cap}
@@ -14,7 +14,7 @@ package io.cutwatch.checker.index;
 public record Thresholds(
     long turnEffort,
     int partsToSkipAhead,
-    int scoreToLogHolders,
+    int scoreOfReaders,
     int proposalsToRemember,
     long lingerNanos,
     int mostAtOnce,
@@ -27,7 +27,7 @@ public record Thresholds(
     return new Thresholds(
         turnEffort,
         partsToSkipAhead,
-        scoreToLogHolders,
+        scoreOfReaders,
         proposalsToRemember,
         lingerNanos,
         mostAtOnce,

@@ -48,11 +48,6 @@ final class Column {
     return hasRivals && otherRivals.length == 0 && twins.length == 0;
   }
 
-  /** Whether it and one other flag need each other, as a reader's and a writer's do. */
-  boolean isPaired() {
-    return twins.length == 1 && twins[0].twins.length == 1 && twins[0].twins[0] == this;
-  }
-
   /** Only the run shows which of two flags is the readers'. No answer depends on the choice. */
   boolean isOfReaders(int leastScore) {
     return overlapScore > leastScore;

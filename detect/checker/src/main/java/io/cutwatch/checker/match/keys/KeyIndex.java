@@ -153,13 +153,7 @@ public final class KeyIndex {
     long group = groups.group(row, column);
     boolean leads;
     boolean passes;
-    if (column.isPaired()
-        && turns.wereFollowed(group)
-        && followsAny(column.twins, column, row, key)) {
-      leads = true;
-      passes = true;
-      column.countRise(false);
-    } else if (column.isOfReaders(thresholds.scoreToLogHolders())) {
+    if (column.isOfReaders(thresholds.scoreOfReaders())) {
       // The writers come first: who follows their last end is then known to follow the cover.
       passes = followsAny(column.twins, column, row, key);
       leads = passes && turns.isPlainlyNext(group);
@@ -167,9 +161,7 @@ public final class KeyIndex {
     } else {
       leads = turns.isNext(group, column.rivalsItself);
       passes =
-          (leads
-                  && (wasTwinFollowed(row, column)
-                      || followsEach(column.otherRivals, column, row, key)))
+          (leads && followsEach(column.otherRivals, column, row, key))
               || followsAny(column.twins, column, row, key);
       column.countRise(!leads);
     }
@@ -177,12 +169,6 @@ public final class KeyIndex {
       turns.begin(group, leads);
     }
     return passes;
-  }
-
-  private boolean wasTwinFollowed(long row, Column column) {
-    return column.isPaired()
-        && column.twins[0].row == column.row
-        && turns.wereFollowed(groups.group(row, column.twins[0]));
   }
 
   private long raiseInTrack(long group, Column column) {
@@ -239,12 +225,11 @@ public final class KeyIndex {
   private boolean followsHolders(Column column, Column own, long ownRow, Key key) {
     long group =
         groups.inUse(column.row == own.row ? ownRow : groups.findRow(column, key, NULL), column);
-    boolean isPair = own.isPaired() && own.twins[0] == column;
     // Nothing lists the active holders of a flag that is not contested.
     return group == NULL
         || (column.isContested
             && groups.counted(group) == NULL
-            && turns.followsOthers(group, isPair));
+            && turns.followsOthers(group));
   }
 
   private boolean followsAny(Column[] others, Column own, long ownRow, Key key) {

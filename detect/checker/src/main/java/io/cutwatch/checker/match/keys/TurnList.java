@@ -18,7 +18,7 @@ import java.util.BitSet;
  *
  * <pre>
  * in the group:    {@link PackedPoint latest holder and start};
- *                  turns so far, all were followed, any of them leads, the latest leads, its end (0 if open)
+ *                  turns so far, any of them leads, the latest leads, its end (0 if open)
  * notes or chunk:  turns that are covered, open earlier turns, a link for {@link Groups}; the cover;
  *                  earlier turns; the chunk before
  * earlier turn:    holder, leads, length + 1 (0 if open), time from its start to the next one's
@@ -31,8 +31,7 @@ final class TurnList {
 
   private static final long LATEST_LEADS = 1L << HistoryDecoder.TIME_BITS;
   private static final long ANY_LEADS = LATEST_LEADS << 1;
-  private static final long FOLLOWED = ANY_LEADS << 1;
-  private static final int COUNT_SHIFT = HistoryDecoder.TIME_BITS + 3;
+  private static final int COUNT_SHIFT = HistoryDecoder.TIME_BITS + 2;
   private static final int COUNT_BITS = 12;
 
   private static final long ONE_OPEN = 1L << Groups.ADDRESS_BITS;
@@ -277,22 +276,6 @@ final class TurnList {
       scratch.set(notes, (long) covered << COVERED_SHIFT | others);
       scratch.set(notes + COVER, point);
     }
-  }
-
-  void markFollowed() {
-    state |= FOLLOWED;
-    scratch.set(group + STATE, state);
-  }
-
-  boolean wereFollowed(long anyGroup) {
-    return (scratch.get(anyGroup + STATE) & FOLLOWED) != 0;
-  }
-
-  /** For a group with no turns. */
-  void forgetFollowers(long of) {
-    toLatest(of);
-    setCover(0, 0);
-    store(0);
   }
 
   /** For a group that has turns. */

@@ -74,21 +74,9 @@ final class Turns {
   }
 
   /** The same for a newcomer of another flag, whose own process does not count. */
-  boolean followsOthers(long group, boolean isPaired) {
+  boolean followsOthers(long group) {
     endCleared(group);
-    boolean follows = followsAll(group, Asker.RIVAL, true);
-    if (follows && isPaired && !deadlines.apply() && !hasOpen(group)) {
-      turn.markFollowed();
-    }
-    return follows;
-  }
-
-  /**
-   * For a flag of a pair: whether a holder of the other has followed all of the group's. Whoever
-   * follows all of the other's then need not ask about these.
-   */
-  boolean wereFollowed(long group) {
-    return turn.wereFollowed(group);
+    return followsAll(group, Asker.RIVAL, true);
   }
 
   private boolean followsAll(long group, Asker asker, boolean rivals) {
@@ -267,7 +255,8 @@ final class Turns {
   /** Call before a rise goes straight into one of the group's tracks. */
   void giveWay(long group) {
     enterInTracks(group);
-    turn.forgetFollowers(group);
+    turn.toLatest(group);
+    turn.setCover(0, 0);
   }
 
   /** Brings the group's tracks up to date. */
