@@ -77,6 +77,7 @@ snapshots and the transfer of a snapshot. The last column names any later decisi
 | | [hitches](hitches.md) | hosts that pause for a moment are waited for; what a stall sets off | |
 | | [scouts](scouts.md) | staying on time while a host is late, and catching up in one pass | |
 | | [many-watches](many-watches.md) | a thousand watches: sleeping, and shared matchers | |
+| | [one-row](one-row.md) | a key's flags in one row, readers as turns, and a collector that waits | |
 | | [deadlines](deadlines.md), [key-table](key-table.md) | every clause on the path of turns, and rows against a flat table | |
 | | [forgetting-counts](forgetting-counts.md) | a base forgets the keys that have rested | |
 | | [cycles](cycles.md) | rings of any length, by a sweep and a topological order | |

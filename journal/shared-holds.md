@@ -1,5 +1,7 @@
 # Keys that many hold at once
 
+The filters stand, but the log has [given way to turns](one-row.md).
+
 ## The problem
 
 A lock with one holder at a time costs a word and one question for each turn. Anything else went into a track for each process and key. In `quorums`, 96% of a lock's holds are reads,

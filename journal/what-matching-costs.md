@@ -131,7 +131,7 @@ So they cost the checker 5 to 11%. On the idle machine, with the warm-up, it was
 The prototype of the lock watch took 66 on the standard load, beside 216 to 244 for the product in the same run. Its keys, questions and proofs took 12, 14 and 8. The product's take about 45, 17 and 34.
 
 - **A key is spread over five or six cache lines**, four loads deep: slot, group, notes or a log's header, and its chunk, and the same again for each rival flag. The prototype has one. A table with the group in its slot
-  would save a level, but the collector frees groups in the order of their addresses.
+  would save a level, but the collector frees groups in the order of their addresses. [One row](one-row.md) has since taken a part of that away.
 - **Matches are a fifth of the shards' time.** A wide one takes about 8 ms, for a sweep over all processes. A narrow one takes about 1 ms, in code that runs too seldom to be optimised. Only the first racer pays.
 - **Steps.** Five a tick cost a third more than one.
 - **`HistoryScans` and `PendingChanges` remain.** A matcher could be just a cursor in the pages if old pages could be had from any position. Even then it must sort what is ready, and keep what is not.
