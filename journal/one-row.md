@@ -3,8 +3,8 @@
 **Problem.** The keyed matchers were two thirds of the fleet's shards, at over 1,000 ns a change without their questions. A key with readers had a slot and a group for each flag, a log's header and its chunk: over 450 bytes in six places.
 The fleet's keys did not fit the cache of scratch pages. On a live racer, the collector took another 40 ns a message.
 
-**Result.** The shards take a sixth less in the fleet, a fifth less in `quorums`, 8% less on `big`, and about the same on the standard load. The scratch that goes to disk fell by two thirds.
-The aim was near the prototype's cost, and that is missed about threefold. The code is about 100 lines longer, and not shorter.
+**Result.** The shards take a sixth less in the fleet, a fifth less in `quorums`, 5% less on `big`, and about the same on the standard load. The scratch that goes to disk fell by two thirds.
+The aim was near the prototype's cost, and that is missed about threefold: on the standard load its keys take 12, and these about 40. The code is about 100 lines longer, and not shorter.
 
 Figures are ns for each message unless named.
 
