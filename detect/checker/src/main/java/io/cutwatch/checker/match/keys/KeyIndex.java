@@ -227,9 +227,7 @@ public final class KeyIndex {
         groups.inUse(column.row == own.row ? ownRow : groups.findRow(column, key, NULL), column);
     // Nothing lists the active holders of a flag that is not contested.
     return group == NULL
-        || (column.isContested
-            && groups.counted(group) == NULL
-            && turns.followsOthers(group));
+        || (column.isContested && groups.counted(group) == NULL && turns.followsOthers(group));
   }
 
   private boolean followsAny(Column[] others, Column own, long ownRow, Key key) {
