@@ -4,7 +4,7 @@
 The fleet's keys did not fit the cache of scratch pages. On a live racer, the collector took another 40 ns a message.
 
 **Result.** The shards take a sixth less in the fleet, a fifth less in `quorums`, 5% less on `big`, and about the same on the standard load. The scratch that goes to disk fell by two thirds.
-The aim was near the prototype's cost, and that is missed about threefold: on the standard load its keys take 12, and these about 40. The code is about 100 lines longer, and not shorter.
+The aim was near the prototype's cost, and that is missed about threefold: on the standard load its keys take 12, and these about 40. The code is about 120 lines longer, and not shorter.
 
 Figures are ns for each message unless named.
 
