@@ -44,6 +44,8 @@ class EarlierGrammarsTest {
   @ValueSource(
       strings = {
         "TWICE f@*",
+        "ONCE f@p",
+        "ONCE (f@p AND g@q)",
         "AT LEAST 2 HOLDS f@*",
         "AT MOST 1 f@*",
         "g@a > 1",

@@ -64,7 +64,7 @@ public record CutEntry(
    * The entry is a term with ONCE, and its process may have further entries. It is the stretch from
    * the flag's first rise on or, if {@code negated}, the stretch before that.
    *
-   * @param flag as a watch spells it, with its key
+   * @param flag as a watch spells it, with its key and any comparison, as in {@code depth > 100}
    */
   public record Once(String flag, boolean negated) {
     /** The term, without its process. */

@@ -226,7 +226,8 @@ public record Condition(
   public boolean seesGaugesDie() {
     return forMicros == null
         && !whileAlive
-        && terms.stream().anyMatch(term -> term.negated() && term.comparison() != null);
+        && terms.stream()
+            .anyMatch(term -> term.negated() && !term.once() && term.comparison() != null);
   }
 
   /** The keyword for which it needs wall times, or null if it needs none. */

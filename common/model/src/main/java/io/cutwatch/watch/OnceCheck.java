@@ -24,8 +24,10 @@ final class OnceCheck {
     }
     plain.forEach(OnceCheck::checkBeside);
     for (Term term : once) {
-      if (term.comparison() != null) {
-        throw refusal(term, "ONCE takes a flag, so mark one when the comparison holds");
+      if (term.comparison() != null && (term.group() != null || term.sides().size() > 1)) {
+        throw refusal(
+            term,
+            "ONCE takes a gauge only outside a group, and compared with a number; mark a flag when the comparison holds");
       }
       if (term.counts() && term.negated()) {
         checkMost(term, condition);

@@ -144,6 +144,11 @@ public record Term(
             : "[" + (key instanceof Name name ? Names.spellKey(name.text()) : key) + "]");
   }
 
+  /** The same, with any comparison. */
+  public String spellTest() {
+    return spellFlag() + (comparison == null ? "" : " " + comparison);
+  }
+
   /** The term as a watch spells it. It parses back to an equal term. */
   @Override
   public String toString() {

@@ -22,6 +22,7 @@ class ConditionParserTest {
         "ALL NOT ONCE a@w-*",
         "AT LEAST 2 ONCE a[$k]@w-*",
         "AT MOST 1 ONCE a@w-*",
+        "ONCE depth[$k]@p > 100",
         "ONCE once@once"
       })
   void aTermWithOnceIsSpelledAsItWasWritten(String text) {
@@ -43,6 +44,8 @@ class ConditionParserTest {
       value = {
         "ONCE NOT a@p | write NOT ONCE",
         "ONCE ALL a@w-* | ALL goes before ONCE",
+        "ONCE used@p > limit@p | compared with a number",
+        "ONCE (depth@p > 1 AND a@q) | outside a group",
         "ONCE ONCE a@p | given twice",
         "TWICE ONCE a@w-* | no holds",
         "ONCE a@p WHILE ALIVE | no death undoes",

@@ -136,7 +136,12 @@ final class ExplanationLayout {
           event == null || !excerpt.direct() ? "" : route(excerpt, news.chain()));
     }
     page.table(table);
-    long inCut = excerpt.lanes().stream().filter(lane -> lane.interval() != null).count();
+    long inCut =
+        excerpt.lanes().stream()
+            .filter(lane -> lane.interval() != null)
+            .map(Excerpt.Lane::process)
+            .distinct()
+            .count();
     long shown = hearers(excerpt).size();
     if (shown < inCut) {
       page.sentence(

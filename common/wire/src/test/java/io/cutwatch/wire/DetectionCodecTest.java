@@ -13,6 +13,42 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class DetectionCodecTest {
   @Test
+  void entriesWithOnceAndThoseOfAGroupComeBackAsTheyWere() {
+    var plain = new CutEntry("a", "1", 1, 2, 3, Map.of(), false, false, false, 5L, 6L, null, 0);
+    var once =
+        new CutEntry(
+            "b",
+            "2",
+            1,
+            false,
+            0,
+            4,
+            Map.of(),
+            false,
+            true,
+            false,
+            null,
+            7L,
+            null,
+            0,
+            Map.of(),
+            null,
+            new CutEntry.Once("paid[7]", true),
+            null);
+    var found =
+        new Detection(
+            "w",
+            "00",
+            Map.of(),
+            List.of(plain, plain.grouped(true), once, once.grouped(true)),
+            null,
+            null,
+            List.of());
+
+    assertThat(DetectionCodec.decode("00", DetectionCodec.encode(found))).isEqualTo(found);
+  }
+
+  @Test
   void valuesKeepAllTheirBits() {
     List<CutEntry> cut =
         Stream.of(Map.of("low", Long.MIN_VALUE, "high[k]", Long.MAX_VALUE), Map.<String, Long>of())

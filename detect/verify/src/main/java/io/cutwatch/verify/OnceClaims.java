@@ -2,7 +2,6 @@ package io.cutwatch.verify;
 
 import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.Detection;
-import io.cutwatch.verify.Parts.FlagId;
 import io.cutwatch.verify.Parts.Need;
 import io.cutwatch.watch.AllBut;
 import io.cutwatch.watch.AtLeast;
@@ -29,7 +28,11 @@ final class OnceClaims {
     Map<CutEntry, Need> claims = new HashMap<>();
     for (Term term : condition.terms().stream().filter(Term::once).toList()) {
       String key = Parts.keyOf(term, detection);
-      var shown = new CutEntry.Once(new FlagName(term.flag(), key).toString(), term.negated());
+      var shown =
+          new CutEntry.Once(
+              new FlagName(term.flag(), key)
+                  + (term.comparison() == null ? "" : " " + term.comparison()),
+              term.negated());
       Set<String> names =
           term.process() instanceof AtLeast ? null : namesOf(term, detection, roster);
       List<CutEntry> own =
@@ -46,8 +49,7 @@ final class OnceClaims {
       if (own.stream().map(counted).distinct().count() < needed(term, names)) {
         throw Objection.refuted("the cut has too few entries for " + term);
       }
-      own.forEach(
-          entry -> claims.put(entry, new Need(new FlagId(term.flag(), key), !term.negated())));
+      own.forEach(entry -> claims.put(entry, Parts.needOf(term, detection)));
     }
     if (detection.cut().stream()
         .anyMatch(

@@ -12,13 +12,14 @@ final class OnceState extends PartState {
   private boolean mayHaveRisen;
 
   OnceState(Need need) {
-    super(Set.of());
+    super(Set.of(new Need(need.flag(), true)));
     wantsRise = need.value();
   }
 
   @Override
   void change(FlagId flag, boolean value, HistoryDecoder record) {
-    if (value && firstRise == 0) {
+    super.change(flag, value, record);
+    if (super.holds() && firstRise == 0) {
       firstRise = record.position();
       mayHaveRisen = true;
     }

@@ -134,7 +134,7 @@ final class Parts {
         .toList();
   }
 
-  private static Need needOf(Term term, Detection detection) {
+  static Need needOf(Term term, Detection detection) {
     GaugeComparison with = term.comparison();
     if (with == null) {
       return new Need(new FlagId(term.flag(), keyOf(term, detection)), !term.negated());

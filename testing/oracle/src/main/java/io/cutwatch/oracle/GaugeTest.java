@@ -179,7 +179,7 @@ public record GaugeTest(
     }
     String digits = BigInteger.valueOf(test.constant).abs().toString();
     return left
-        + sides.get(1).toString().replaceFirst("^NOT ", "")
+        + sides.get(1).toString().replaceFirst("^(NOT )?(ONCE )?", "")
         + (test.constant == 0 ? "" : (test.constant < 0 ? " - " : " + ") + digits);
   }
 

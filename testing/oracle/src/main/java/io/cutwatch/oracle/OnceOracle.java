@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -32,6 +33,8 @@ public final class OnceOracle {
 
   /** Before a process's name, for its part in the group. */
   public static final String IN_GROUP = "group: ";
+
+  private static final Interval.Life ENDLESS = new Interval.Life(Integer.MAX_VALUE, false, null);
 
   private record Cut(List<Interval> plain, List<Interval> once) {
     List<Interval> all() {
@@ -272,13 +275,37 @@ public final class OnceOracle {
       return List.of(unit.stream().map(process -> untilFirstRise(process, flag)).toList());
     }
     return unit.stream()
-        .flatMap(process -> execution.holds(process, flag::equals, true).stream().limit(1))
+        .flatMap(process -> firstRise(process, flag).stream())
         .map(first -> List.of(downtime.outlasting(first, null)))
         .toList();
   }
 
+  /** As an interval that never ends. */
+  private Optional<Interval> firstRise(String process, FlagId flag) {
+    int never = Integer.MAX_VALUE;
+    return execution.intervals(Set.of(new Fact(process, flag, true))).stream()
+        .findFirst()
+        .map(
+            up ->
+                new Interval(
+                    process,
+                    1,
+                    up.from(),
+                    never,
+                    up.startStep(),
+                    never,
+                    up.startMicros(),
+                    null,
+                    null,
+                    true,
+                    ENDLESS,
+                    null,
+                    null,
+                    false));
+  }
+
   private Interval untilFirstRise(String process, FlagId flag) {
-    Interval rise = execution.holds(process, flag::equals, true).stream().findFirst().orElse(null);
+    Interval rise = firstRise(process, flag).orElse(null);
     Long end = rise == null ? null : rise.startMicros();
     if (rise == null && scenario.unfinished().contains(process)) {
       end =
@@ -287,12 +314,11 @@ public final class OnceOracle {
               .map(Step::wallMicros)
               .reduce(Long.MIN_VALUE / 4, Math::max);
     }
-    var life = new Interval.Life(Integer.MAX_VALUE, false, null);
     int until = rise == null ? Integer.MAX_VALUE : rise.from();
     int endStep = rise == null ? Integer.MAX_VALUE : rise.startStep();
     return downtime.outlasting(
         new Interval(
-            process, 1, 0, until, -1, endStep, null, end, end, true, life, null, null, false),
+            process, 1, 0, until, -1, endStep, null, end, end, true, ENDLESS, null, null, false),
         end);
   }
 

@@ -42,7 +42,11 @@ final class WithOnce {
     return new Scenario(
         plain.steps(),
         plain.watches().stream()
-            .filter(watch -> !watch.hasHolds() && watch.terms().size() <= MAX_TERMS)
+            .filter(
+                watch ->
+                    !watch.hasHolds()
+                        && !watch.comparesProcesses()
+                        && watch.terms().size() <= MAX_TERMS)
             .flatMap(
                 watch ->
                     IntStream.range(0, TRIES)
@@ -99,14 +103,12 @@ final class WithOnce {
     int plainOneIn = random.nextInt(1, 5);
     List<Term> terms = new ArrayList<>();
     for (Term term : watch.terms()) {
-      boolean isFlag = !watch.withTerms(List.of(term)).hasGauges();
-      terms.add(isFlag && (term.atLeast() > 0 || !oneIn(plainOneIn)) ? term.withOnce() : term);
+      terms.add(term.atLeast() > 0 || !oneIn(plainOneIn) ? term.withOnce() : term);
     }
     for (int more = flags.isEmpty() ? 0 : random.nextInt(3); more > 0; more--) {
       terms.add(random.nextInt(terms.size() + 1), another(terms));
     }
-    boolean hasTwo = watch.hasGauges() && terms.size() > watch.terms().size();
-    Watch varied = watch.withTerms(hasTwo ? plainFirst(terms) : terms.stream().distinct().toList());
+    Watch varied = watch.withTerms(terms.stream().distinct().toList());
     return oneIn(2) ? varied : withGroup(oneIn(2) ? varied : watch);
   }
 
@@ -121,13 +123,6 @@ final class WithOnce {
             .toList();
     Long within = watch.forMicros() == null ? watch.withinMicros() : Long.valueOf(0);
     return watch.withTerms(terms).withLimits(within, null, false, watch.sinceMicros());
-  }
-
-  /** The two sides of a comparison must stay together. */
-  private static List<Term> plainFirst(List<Term> terms) {
-    List<Term> sorted = new ArrayList<>(terms.stream().filter(term -> !term.once()).toList());
-    terms.stream().filter(Term::once).distinct().forEach(sorted::add);
-    return sorted;
   }
 
   /** It mostly shares its key or its process with a term that is there. */

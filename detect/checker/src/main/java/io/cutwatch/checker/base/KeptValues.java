@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the changes of gauges that a {@link Prelude} keeps: each gauge's last value and, for each
- * {@link LocalTest} of a watch, the values just before and just after its last change.
+ * {@link LocalTest} of a watch, the values just before and just after its last change and, under
+ * ONCE, its first rise.
  *
  * <p>A reader must not compare two values that never stood together. So where the change after a
  * kept one is left out, a raise with no value takes its place.
@@ -47,7 +48,11 @@ final class KeptValues {
   private final Map<GaugeReplay.Id, Link> last = new HashMap<>();
   private final Map<GaugeReplay.Id, List<Link>> aroundChanges = new HashMap<>();
 
+  private final Set<FlagKind> once;
+  private final Map<GaugeReplay.Id, List<Link>> atFirstRises = new HashMap<>();
+
   KeptValues(Prelude.Wanted wanted) {
+    once = wanted.once();
     gauges = new GaugeReplay(wanted.tests());
     negated = wanted.negated();
     for (FlagKind flag : wanted.tests()) {
@@ -84,7 +89,11 @@ final class KeptValues {
     if (change.raised() || negated.contains(change.flag())) {
       Stream<Link> now =
           change.from().stream().flatMap(gauge -> Stream.ofNullable(last.get(gauge)));
-      aroundChanges.put(flag, Stream.concat(Stream.ofNullable(before), now).toList());
+      List<Link> around = Stream.concat(Stream.ofNullable(before), now).toList();
+      aroundChanges.put(flag, around);
+      if (change.raised() && once.contains(change.flag())) {
+        atFirstRises.putIfAbsent(flag, around);
+      }
     } else {
       aroundChanges.remove(flag);
     }
@@ -100,6 +109,7 @@ final class KeptValues {
   Collection<Prelude.Kept> all() {
     List<Link> links = new ArrayList<>(last.values());
     aroundChanges.values().forEach(links::addAll);
+    atFirstRises.values().forEach(links::addAll);
     links.addAll(links.stream().flatMap(link -> Stream.ofNullable(link.clear)).toList());
     Map<Long, Prelude.Kept> byOffset = new HashMap<>();
     Set<GaugeReplay.Id> everSet = new HashSet<>();

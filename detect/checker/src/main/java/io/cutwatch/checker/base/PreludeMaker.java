@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -75,12 +76,16 @@ final class PreludeMaker {
                 .distinct()
                 .filter(each -> each.terms().stream().anyMatch(Term::selectsKeys))
                 .toList());
+    // An old value that a prelude keeps must be seen to end, as under NOT.
+    Set<FlagKind> onceTests =
+        flagsOf(conditions.stream().flatMap(each -> FlagsOnly.testsUnderOnce(each).stream()));
     wanted =
         new Prelude.Wanted(
             flagsOf(terms.stream()),
-            flagsOf(terms.stream().filter(term -> term.negated() && !term.once())),
-            flagsOf(terms.stream().filter(Term::once)),
-            flagsOf(terms.stream().filter(term -> LocalTest.isNamed(term.flag()))),
+            flagsOf(terms, term -> term.negated() && !term.once(), onceTests),
+            flagsOf(
+                terms, term -> term.once() && !HistoryFormat.isGaugeFlag(term.flag()), onceTests),
+            flagsOf(terms, term -> LocalTest.isNamed(term.flag()), onceTests),
             cut.silent(),
             forgotten);
   }
@@ -97,6 +102,12 @@ final class PreludeMaker {
 
   private static Set<FlagKind> flagsOf(Stream<Term> terms) {
     return terms.map(FlagKind::of).collect(Collectors.toSet());
+  }
+
+  private static Set<FlagKind> flagsOf(List<Term> terms, Predicate<Term> test, Set<FlagKind> more) {
+    Set<FlagKind> all = new HashSet<>(more);
+    all.addAll(flagsOf(terms.stream().filter(test)));
+    return all;
   }
 
   /** What the cut has of a term that selects keys. */

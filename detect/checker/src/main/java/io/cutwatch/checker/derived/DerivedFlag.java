@@ -14,7 +14,7 @@ public sealed interface DerivedFlag permits GroupFlag, LocalTest, OnceFlag, Pair
   /** It is in instance ids and in bases, so it must never change. */
   String name();
 
-  /** The names of the history's flags that it follows from. */
+  /** The names of the flags that it follows from. */
   List<String> sources();
 
   /** As a watch would have it. */
@@ -33,7 +33,7 @@ public sealed interface DerivedFlag permits GroupFlag, LocalTest, OnceFlag, Pair
       return test.subject().flag();
     }
     if (derived instanceof OnceFlag || derived instanceof GroupFlag) {
-      return derived.sources().get(0);
+      return shownName(derived.sources().get(0));
     }
     return derived instanceof PairedGauge side ? side.gauge() : name;
   }

@@ -3,6 +3,7 @@ package io.cutwatch.checker.derived;
 import io.cutwatch.history.HistoryFormat;
 import io.cutwatch.watch.Condition;
 import io.cutwatch.watch.Term;
+import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -45,14 +46,27 @@ public final class FlagsOnly {
         condition,
         term ->
             term.sides().stream()
-                .map(side -> as(term.negated(), HistoryFormat.gaugeFlag(side.flag()), side)));
+                .map(
+                    side ->
+                        as(term.negated(), HistoryFormat.gaugeFlag(side.flag()), side)
+                            .withOnce(term.once())));
   }
 
   private static Stream<Term> derive(Term term) {
     if (!term.comparesProcesses()) {
-      return Stream.of(as(term.negated(), new LocalTest(term).name(), LocalTest.subjectOf(term)));
+      return Stream.of(
+          as(term.negated(), new LocalTest(term).name(), LocalTest.subjectOf(term))
+              .withOnce(term.once()));
     }
     return term.sides().stream().map(side -> as(false, PairedGauge.of(term, side).name(), side));
+  }
+
+  /** The flags that are derived from comparisons under ONCE, as if those had no ONCE. */
+  public static List<Term> testsUnderOnce(Condition condition) {
+    return condition.terms().stream()
+        .filter(term -> term.once() && term.comparison() != null)
+        .flatMap(term -> derive(term.withOnce(false)))
+        .toList();
   }
 
   private static Term as(boolean negated, String flag, Term side) {

@@ -5,7 +5,10 @@ import io.cutwatch.watch.Term;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** It rises with a flag's first rise in a history, and nothing lowers it. */
+/**
+ * It rises with the first rise of a flag, or of a {@link LocalTest}, in a history, and nothing
+ * lowers it.
+ */
 public record OnceFlag(String source) implements DerivedFlag {
   static final char KIND = 'O';
   private static final String PREFIX = MARK + KIND;
@@ -26,6 +29,10 @@ public record OnceFlag(String source) implements DerivedFlag {
 
   @Override
   public Term term(boolean negated, @Nullable String key, Name process) {
+    DerivedFlag test = DerivedFlag.named(source);
+    if (test != null) {
+      return test.term(negated, key, process).withOnce(true);
+    }
     return new Term(negated, source, key == null ? null : new Name(key), process).withOnce(true);
   }
 }

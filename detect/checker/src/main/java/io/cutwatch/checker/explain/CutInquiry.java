@@ -1,5 +1,6 @@
 package io.cutwatch.checker.explain;
 
+import io.cutwatch.checker.derived.FlagsOnly;
 import io.cutwatch.checker.explain.Hops.Hop;
 import io.cutwatch.checker.index.Effort;
 import io.cutwatch.checker.index.EventCursor;
@@ -212,7 +213,11 @@ public final class CutInquiry extends Inquiry {
     }
 
     private boolean isNotOnce() {
-      return entry.once() != null && !entry.neverEnds();
+      // No single event shows that a comparison has come to hold.
+      return entry.once() != null
+          && !entry.neverEnds()
+          && condition != null
+          && FlagsOnly.testsUnderOnce(condition).isEmpty();
     }
 
     private boolean isEndedBy(EventCursor event) {
@@ -336,6 +341,7 @@ public final class CutInquiry extends Inquiry {
           List<Member> firsts =
               members.stream()
                   .filter(each -> seen.add(each.holding().timeline()) && detailed.contains(each))
+                  .map(this::lastToStartBeside)
                   .toList();
           for (Member hearer : firsts) {
             firsts.stream()
@@ -346,6 +352,16 @@ public final class CutInquiry extends Inquiry {
           detailed.forEach(member -> once(() -> sketch.addContext(member.holding())));
           once(() -> conclude(new Insight(latest(), List.of(), sketch.finish(true))));
         });
+  }
+
+  /** A process's first lane may be NOT ONCE, which has no start to have heard anything. */
+  private Member lastToStartBeside(Member first) {
+    return members.stream()
+        .filter(other -> other.entry().hold() == null)
+        .filter(other -> other.holding().timeline() == first.holding().timeline())
+        .filter(other -> first.entry().hold() == null)
+        .max(Comparator.comparingLong(other -> other.holding().start()))
+        .orElse(first);
   }
 
   private void addLane(Member member, Map<String, Long> heard, boolean detailed) {

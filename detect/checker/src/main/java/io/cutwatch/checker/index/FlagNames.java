@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * Numbers the flag names that a run has declared. A name's plain flag has an even number, and its
@@ -79,7 +80,9 @@ public final class FlagNames {
 
   /** Numbers the flags that a watch derives from gauges. A new one needs that no shard runs. */
   public void declareDerived(Condition condition) {
-    FlagsOnly.derived(condition).terms().stream()
+    Stream.concat(
+            FlagsOnly.derived(condition).terms().stream(),
+            FlagsOnly.testsUnderOnce(condition).stream())
         .map(Term::flag)
         .filter(name -> DerivedFlag.isDerived(name) && find(name, false) == NONE)
         .forEach(this::settle);

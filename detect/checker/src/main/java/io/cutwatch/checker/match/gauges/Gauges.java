@@ -3,6 +3,7 @@ package io.cutwatch.checker.match.gauges;
 import static io.cutwatch.checker.scratch.Scratch.NULL;
 
 import io.cutwatch.checker.derived.DerivedFlag;
+import io.cutwatch.checker.derived.FlagsOnly;
 import io.cutwatch.checker.derived.LocalTest;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.match.changes.Change;
@@ -62,6 +63,13 @@ public final class Gauges {
             new LocalComparison(watch.shard(), test, atom.flag(), tracks, listener::changed));
       }
       seen.set(atom.flag());
+    }
+    for (Term term : FlagsOnly.testsUnderOnce(watch.origin().condition())) {
+      int flag = watch.run().flagNames().find(term.flag(), term.key() != null);
+      if (!seen.get(flag) && DerivedFlag.named(term.flag()) instanceof LocalTest test) {
+        locals.add(new LocalComparison(watch.shard(), test, flag, tracks, listener::changed));
+      }
+      seen.set(flag);
     }
     Term paired = pattern.pairedTerm();
     pairing = paired == null ? null : new Pairing(context, paired, tracks, listener);

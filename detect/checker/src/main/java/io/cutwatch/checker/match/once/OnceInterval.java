@@ -26,7 +26,7 @@ final class OnceInterval implements Intervals {
     this.startWall = startWall;
     this.end = end;
     this.through = through;
-    shown = new CutEntry.Once(term.term().spellFlag(), term.negated());
+    shown = new CutEntry.Once(term.term().spellTest(), term.negated());
   }
 
   static OnceInterval from(Literal term, long rise, long wall) {

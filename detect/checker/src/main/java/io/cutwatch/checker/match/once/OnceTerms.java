@@ -86,7 +86,7 @@ public final class OnceTerms {
   }
 
   private void add(Atom atom) {
-    String source = DerivedFlag.shownName(atom.flagName());
+    String source = requireNonNull(DerivedFlag.named(atom.flagName())).sources().get(0);
     derived.put(run.flagNames().find(source, FlagNames.isKeyed(atom.flag())), atom.flag());
     if (atom.negated() || pattern.isLoose(atom)) {
       (isInGroup(atom) ? scopesInGroup : scopes).add(new Scope(run, atom, pattern.termOf(atom)));

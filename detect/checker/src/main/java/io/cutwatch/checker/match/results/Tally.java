@@ -63,8 +63,9 @@ public final class Tally {
       raisedTwice += process.raisedTwice(name);
     }
     if (term.once() && term.negated()) {
-      // It holds from each process's start, and never again.
-      return new TermCount(spelled(), processes().size(), false, suggestion, raisedTwice);
+      // It holds from each process's start, and never again. Forgotten ones go uncounted.
+      return new TermCount(
+          spelled(), processes().size(), run.base().generation() > 0, suggestion, raisedTwice);
     }
     boolean isBound = blind && (term.selectsKeys() || run.base().generation() > 0);
     return new TermCount(spelled(), held, isBound, suggestion, raisedTwice);

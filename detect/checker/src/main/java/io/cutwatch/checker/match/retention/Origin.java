@@ -267,7 +267,10 @@ public final class Origin {
 
   /** Whether a first rise of this flag may have been trimmed before the watch was added. */
   public boolean mayLackFirstRise(Timeline process, Term term) {
-    return isBlind() && base.mayLackRecords(process.history(), term);
+    return isBlind()
+        && base.mayLackRecords(
+            process.history(),
+            FlagsOnly.recorded(condition.withTerms(List.of(term))).terms().get(0));
   }
 
   private static Set<GroundTerm> ground(List<Literal> part) {
