@@ -12,4 +12,9 @@ public interface HistorySource {
 
   /** Says that this read is coming, so that a source which asks another node can start it now. */
   default void prefetch(long history, long offset, int length) {}
+
+  /** How many reads so far have taken as long as asking another node does. */
+  default long longWaits() {
+    return 0;
+  }
 }

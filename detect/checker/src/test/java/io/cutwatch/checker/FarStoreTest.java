@@ -31,6 +31,7 @@ class FarStoreTest {
   private final Checker.Resources resources =
       new Checker.Resources(new FarStore(), run.scratch, MEMORY_BYTES);
   private int roundTrips;
+  private boolean tellsOfWaits;
 
   FarStoreTest() {
     run.checker = Checker.at(Base.START, resources, run);
@@ -81,6 +82,14 @@ class FarStoreTest {
 
     assertThat(roundTrips).isLessThan(PROCESSES + FEW);
     assertThatItStillDetects();
+  }
+
+  @Test
+  void oldBlocksOfOneTimeAreFetchedTogetherOnceAFewHaveBeenWaitedFor() {
+    tellsOfWaits = true;
+    aWatchThatGoesThroughOldHistoryWaitsOnlyAsItSetsOut();
+
+    assertThat(roundTrips).isLessThan(2 * FEW);
   }
 
   @Test
@@ -165,6 +174,11 @@ class FarStoreTest {
       roundTrips += fetched.get(place).nextClearBit((int) offset) < offset + length ? 1 : 0;
       prefetch(history, offset, length);
       System.arraycopy(processes.get(place).bytes(), (int) offset, into, 0, length);
+    }
+
+    @Override
+    public long longWaits() {
+      return tellsOfWaits ? roundTrips : 0;
     }
 
     @Override

@@ -20,6 +20,7 @@ final class PaceMeter {
 
   private static final long PERIOD_NANOS = Duration.ofSeconds(1).toNanos();
 
+  private static final long LONG_WAIT_NANOS = 300_000;
   private static final long HOLDUP_MILLIS = 2_000;
 
   final StageTimes stages = new StageTimes();
@@ -28,6 +29,7 @@ final class PaceMeter {
   private final LongSupplier nanoTime;
   private volatile NodeHealth.Pace latest = NodeHealth.Pace.UNKNOWN;
   private final LongAdder storeReadNanos = new LongAdder();
+  private final LongAdder longWaits = new LongAdder();
   private long periodStartNanos;
   private long matchingNanos;
   private boolean wasLevel;
@@ -96,6 +98,14 @@ final class PaceMeter {
         storeReads.increment();
         storeReadNanos.add(nanos);
         runner.taskHasWaited(nanos);
+        if (nanos >= LONG_WAIT_NANOS) {
+          longWaits.increment();
+        }
+      }
+
+      @Override
+      public long longWaits() {
+        return longWaits.sum();
       }
 
       @Override

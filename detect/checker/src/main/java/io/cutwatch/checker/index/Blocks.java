@@ -2,6 +2,7 @@ package io.cutwatch.checker.index;
 
 import static io.cutwatch.checker.scratch.Scratch.NULL;
 
+import io.cutwatch.checker.HistorySource;
 import io.cutwatch.checker.scratch.Lists;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
@@ -86,7 +87,7 @@ final class Blocks {
       run.log().ring.noteMiss();
       byte[] bytes = new byte[Math.toIntExact(extent.endOffset() - extent.offset())];
       if (bytes.length > 0) {
-        run.source().read(records.history(), extent.offset(), bytes, bytes.length);
+        read(extent, bytes);
       }
       if (word == POSITION) {
         // A cursor goes on into the following blocks.
@@ -98,6 +99,30 @@ final class Blocks {
     }
     recent = block;
     return block;
+  }
+
+  private void read(Block.Extent extent, byte[] bytes) {
+    HistorySource source = run.source();
+    long waits = source.longWaits();
+    source.read(records.history(), extent.offset(), bytes, bytes.length);
+    if (source.longWaits() > waits) {
+      run.farBlocks().waitedFor(this, extent);
+    }
+  }
+
+  /** Tells the source of the blocks at this time and on either side, as far as they are stored. */
+  void announceAround(long time) {
+    long from;
+    long to;
+    synchronized (run.scratch()) {
+      long count = lists().countAtMost(starts, freedStarts, TIME, time);
+      from = count - 2 < freedStarts ? 0 : startOf(count - 2).offset();
+      to = startOf(Math.min(lists().size(starts), count + 1)).offset();
+    }
+    from = Math.max(from, cutOffset());
+    if (to > from) {
+      run.source().prefetch(records.history(), from, (int) Math.min(4 * BYTES, to - from));
+    }
   }
 
   private Block.Extent extentOf(int word, long bound) {

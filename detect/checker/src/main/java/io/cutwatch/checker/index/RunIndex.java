@@ -55,6 +55,7 @@ public final class RunIndex {
   private final Passes passes;
   private final Scratch scratch;
   private final Marks noMarks;
+  private final FarBlocks farBlocks = new FarBlocks(this);
   private final EndedPeers endedPeers = new EndedPeers();
   private final FlagNames flagNames = new FlagNames();
   private final Frontier frontier;
@@ -575,6 +576,10 @@ public final class RunIndex {
     return forgottenPeers;
   }
 
+  FarBlocks farBlocks() {
+    return farBlocks;
+  }
+
   EndedPeers endedPeers() {
     return endedPeers;
   }
@@ -603,6 +608,11 @@ public final class RunIndex {
       @Override
       public void read(long history, long offset, byte[] into, int length) {
         base().read(store, history, offset - timeline(history).preludeOffset(), into, length);
+      }
+
+      @Override
+      public long longWaits() {
+        return store.longWaits();
       }
 
       @Override
