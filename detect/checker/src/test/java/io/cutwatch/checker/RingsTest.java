@@ -11,6 +11,7 @@ import io.cutwatch.model.WatchSpec;
 import io.cutwatch.probe.scripted.ScriptedProbe;
 import io.cutwatch.watch.Rings;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -167,5 +168,43 @@ class RingsTest {
     run.sight(20 * SECOND, server);
     assertThat(rings(run)).containsExactly(List.of("0,1", "1,0"));
     assertThat(run.checker.effort()).isLessThan(3_000L * crowd * crowd);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3, 7})
+  void aDeadlockThatOneRingAfterAnotherJoinsIsNotSearchedForEach(int length) {
+    var run = new ScriptedRun(16 << 20, DEADLOCK);
+    ScriptedProbe server = run.openLive("w-1");
+    int arcs = 4_200;
+    for (int i = 0; i < arcs; i++) {
+      int first = i / length * (length - 1);
+      set(server, SECOND + i, (first + i % length) + "," + (first + (i + 1) % length), true);
+    }
+    run.sight(20 * SECOND, server);
+    assertThat(rings(run)).singleElement().matches(ring -> ring.size() == length);
+    assertThat(run.checker.effort()).isLessThan(1_000L * arcs);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"c,a", "a,c"})
+  void aRingWithAWayToADeadlockOrFromItButNotBothIsADeadlockOfItsOwn(String way) {
+    var run = new ScriptedRun(DEADLOCK);
+    ScriptedProbe server = run.openLive("w-1");
+    Stream.of("a,b", "b,a", way, "c,d", "d,c").forEach(key -> set(server, SECOND, key, true));
+    run.sight(20 * SECOND, server);
+    assertThat(rings(run)).containsExactly(List.of("a,b", "b,a"), List.of("c,d", "d,c"));
+  }
+
+  @Test
+  void aRingThatJoinedADeadlockAndLeftItHidesNoLaterOne() {
+    var run = new ScriptedRun(DEADLOCK);
+    ScriptedProbe server = run.openLive("w-1");
+    Stream.of("a,b", "b,a", "b,c", "c,d", "d,a", "e,d", "d,f", "f,e", "c,g", "g,h", "h,c")
+        .forEach(key -> set(server, SECOND, key, true));
+    set(server, 12 * SECOND, "d,f", false);
+    set(server, 13 * SECOND, "e,x", true);
+    set(server, 13 * SECOND, "x,e", true);
+    run.sight(30 * SECOND, server);
+    assertThat(rings(run)).containsExactly(List.of("a,b", "b,a"), List.of("e,x", "x,e"));
   }
 }

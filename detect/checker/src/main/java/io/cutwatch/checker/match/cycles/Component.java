@@ -33,23 +33,25 @@ final class Component {
     this.closer = closer;
     tail = graph.end(closer, BACKWARD);
     head = graph.end(closer, FORWARD);
-    distances = distancesFrom(tail, BACKWARD, others);
-    distances.keySet().retainAll(distancesFrom(head, FORWARD, others).keySet());
+    distances = distancesFrom(graph, List.of(tail), BACKWARD, others);
+    distances.keySet().retainAll(distancesFrom(graph, List.of(head), FORWARD, others).keySet());
     arcs =
         others.stream()
             .filter(arc -> has(graph.end(arc, BACKWARD)) && has(graph.end(arc, FORWARD)))
             .toList();
   }
 
-  private Map<Long, List<Long>> byVertexLeft(List<Long> some, int direction) {
+  private static Map<Long, List<Long>> byVertexLeft(Graph graph, List<Long> some, int direction) {
     return some.stream()
         .collect(Collectors.groupingBy(arc -> graph.end(arc, Graph.opposite(direction))));
   }
 
-  private Map<Long, Integer> distancesFrom(long start, int direction, List<Long> some) {
-    Map<Long, List<Long>> leaving = byVertexLeft(some, direction);
-    Map<Long, Integer> found = new LinkedHashMap<>(Map.of(start, 0));
-    for (Queue<Long> due = new ArrayDeque<>(List.of(start)); !due.isEmpty(); ) {
+  static Map<Long, Integer> distancesFrom(
+      Graph graph, List<Long> starts, int direction, List<Long> some) {
+    Map<Long, List<Long>> leaving = byVertexLeft(graph, some, direction);
+    Map<Long, Integer> found = new LinkedHashMap<>();
+    starts.forEach(start -> found.put(start, 0));
+    for (Queue<Long> due = new ArrayDeque<>(starts); !due.isEmpty(); ) {
       long vertex = due.remove();
       int distance = found.getOrDefault(vertex, 0) + 1;
       for (long arc : leaving.getOrDefault(vertex, List.of())) {
@@ -85,7 +87,7 @@ final class Component {
   /** Whether those of its arcs that pass the test have a ring without the closer. */
   boolean hasOtherRing(LongPredicate test) {
     List<Long> some = arcs.stream().filter(test::test).toList();
-    Map<Long, List<Long>> leaving = byVertexLeft(some, FORWARD);
+    Map<Long, List<Long>> leaving = byVertexLeft(graph, some, FORWARD);
     Map<Long, Integer> entering = new HashMap<>();
     some.forEach(arc -> entering.merge(graph.end(arc, FORWARD), 1, Integer::sum));
     Queue<Long> free = new ArrayDeque<>(leaving.keySet());
@@ -104,7 +106,7 @@ final class Component {
 
   /** It ends with the closer. Wherever it has a choice, it takes the arc that started first. */
   long[] shortestRing(Arcs records) {
-    Map<Long, List<Long>> leaving = byVertexLeft(arcs, FORWARD);
+    Map<Long, List<Long>> leaving = byVertexLeft(graph, arcs, FORWARD);
     long[] ring = new long[distances.getOrDefault(head, 0) + 1];
     long vertex = head;
     for (int i = 0; vertex != tail; vertex = graph.end(ring[i++], FORWARD)) {

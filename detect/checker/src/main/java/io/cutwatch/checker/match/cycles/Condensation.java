@@ -143,7 +143,7 @@ final class Condensation {
           long label = order.label(graph.end(arc, direction));
           return least <= label && label <= most;
         };
-    return Reach.smaller(graph, tail, head, isBetween, true, effort);
+    return Reach.smaller(graph, tail, head, isBetween, v -> v == tail || v == head, effort);
   }
 
   /** They keep their order among themselves. */

@@ -4,6 +4,7 @@ import static io.cutwatch.checker.match.cycles.Graph.BACKWARD;
 import static io.cutwatch.checker.match.cycles.Graph.FORWARD;
 import static io.cutwatch.checker.scratch.Scratch.NULL;
 
+import io.cutwatch.checker.index.Effort;
 import io.cutwatch.checker.index.Key;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.match.changes.Change;
@@ -18,7 +19,6 @@ import io.cutwatch.model.Clocks.Distance;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.LongStream;
 import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +40,7 @@ final class LastingRings extends RingFinder {
   private final LiveArcs live;
   private final ArcNumbers numbers;
   private final BreachedArcs breached;
+  private final Knot knot;
 
   /** Of the last arc that was searched from. */
   private @Nullable Rank place;
@@ -55,19 +56,13 @@ final class LastingRings extends RingFinder {
 
   private long hurriedVersion = -1;
 
-  /**
-   * The last component with a ring. While all its arcs last, one that touches it needs no search.
-   */
-  private Set<Long> knot = Set.of();
-
-  private long knotSeenWall;
-
   LastingRings(WatchContext watch) {
     super(watch, LiveArcs.WORDS);
     lasting = new Lasting(watch);
     live = new LiveArcs(watch.shard().scratch(), arcs, lists, lasting);
     numbers = new ArcNumbers(watch, term);
     breached = new BreachedArcs(watch);
+    knot = new Knot(live);
   }
 
   @Override
@@ -106,7 +101,7 @@ final class LastingRings extends RingFinder {
       live.enterAll();
       rewindTo = NEVER;
       place = null;
-      knot = Set.of();
+      knot.untie();
     }
     boolean isDue = !isRefuted() && hasWork();
     long[] ring = isDue ? super.sweep() : NO_RING;
@@ -180,28 +175,47 @@ final class LastingRings extends RingFinder {
     Graph graph = live.graph;
     long tail = graph.end(closer, BACKWARD);
     long head = graph.end(closer, FORWARD);
-    long start = arcs.wall(closer);
-    if (graph.first(tail, BACKWARD) == NULL
-        || graph.first(head, FORWARD) == NULL
-        || (knotSeenWall >= lasting.enough(start, Distance.APART)
-            && (knot.contains(tail) || knot.contains(head)))) {
+    if (graph.first(tail, BACKWARD) == NULL || graph.first(head, FORWARD) == NULL) {
+      return NO_RING;
+    }
+    knot.untieIfLastSeenBefore(lasting.enough(arcs.wall(closer), Distance.APART));
+    if (knot.has(tail) || knot.has(head)) {
       return NO_RING;
     }
     var stale = new LongArrayList();
-    Reach.Filter filter = (arc, direction) -> mayLastFor(closer, arc, stale);
-    Reach reach = Reach.smaller(graph, tail, head, filter, false, watch.shard().effort());
+    Reach reach = search(closer, (arc, direction) -> mayLastFor(closer, arc, stale));
     stale.forEachOrderedLong(live::leaveGraph);
-    if (!reach.has(tail) || !reach.has(head)) {
+    if (reach == null || !reach.has(tail) || !reach.has(head)) {
       return NO_RING;
     }
     watch.shard().effort().spend((long) COMPONENT_EFFORT * reach.arcs.size());
     var possible = new Component(graph, closer, reach.arcs);
-    knot = possible.vertices();
-    knotSeenWall =
-        possible.otherArcs().stream()
-            .mapToLong(live::seenWall)
-            .reduce(live.seenWall(closer), Math::min);
+    knot.replaceBy(possible, closer);
     return ringAmong(possible, closer);
+  }
+
+  /** It has every ring through the closer. Null if the closer's component has the knot. */
+  private @Nullable Reach search(long closer, Reach.Filter filter) {
+    Graph graph = live.graph;
+    Effort effort = watch.shard().effort();
+    long tail = graph.end(closer, BACKWARD);
+    long head = graph.end(closer, FORWARD);
+    Reach near = Reach.smaller(graph, tail, head, filter, knot::has, effort);
+    if (!knot.isMetBy(near)) {
+      return near;
+    }
+    int away = Graph.opposite(near.direction);
+    var far = new Reach(graph, graph.end(closer, away), away, filter, knot::has, effort);
+    // Beyond that, it may be cheaper to go through the knot.
+    if (!far.finishWithin(knot.size())) {
+      return Reach.smaller(graph, tail, head, filter, vertex -> false, effort);
+    }
+    if (!knot.isMetBy(far)) {
+      return far;
+    }
+    effort.spend((long) COMPONENT_EFFORT * (near.arcs.size() + far.arcs.size()));
+    knot.extend(closer, near, far);
+    return null;
   }
 
   /** An arc that is too old for any later closer as well is added to the stale ones. */
