@@ -35,8 +35,19 @@ final class WithJobs {
         plain.watches().stream()
             .filter(watch -> watch.terms().stream().noneMatch(Watch.Term::all))
             .filter(watch -> !watch.condition().contains("AT MOST"))
+            .filter(WithJobs::hasFewProcessVariables)
             .toList();
     return Timed.of(new Scenario(jobs.steps, watches));
+  }
+
+  /** The oracle tries every choice of jobs. */
+  private static boolean hasFewProcessVariables(Watch watch) {
+    return watch.terms().stream()
+            .map(Watch.Term::process)
+            .filter(p -> p.startsWith("$"))
+            .distinct()
+            .count()
+        <= 2;
   }
 
   private void play(List<Step> plain) {

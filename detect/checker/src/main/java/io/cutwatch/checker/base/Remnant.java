@@ -99,6 +99,10 @@ public final class Remnant {
 
   /** What a checker counts for a recorded term by reading it. The history must have no gap. */
   Forgotten.Totals totalsOf(Term term) {
+    long twice = raisedTwice.getOrDefault(term.flag(), 0L);
+    if (term.once() && term.negated()) {
+      return new Forgotten.Totals(1, twice);
+    }
     FlagKind kind = FlagKind.of(term);
     long held =
         changes.stream()
@@ -111,7 +115,6 @@ public final class Remnant {
       int index = Base.indexOfChanges(flag, kind.keyed(), !term.negated());
       held += index < omitted.length && flags.get(flag).equals(term.flag()) ? omitted[index] : 0;
     }
-    return new Forgotten.Totals(
-        held + (term.negated() ? lives : 0), raisedTwice.getOrDefault(term.flag(), 0L));
+    return new Forgotten.Totals(held + (term.negated() ? lives : 0), twice);
   }
 }

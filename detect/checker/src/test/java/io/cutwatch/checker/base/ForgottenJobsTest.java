@@ -42,6 +42,19 @@ class ForgottenJobsTest extends ScriptedBases {
   }
 
   @Test
+  void aTermWithNotOnceStillCountsTheForgotten() {
+    manager.probe().keyedFlag("banned");
+    add(new WatchSpec("w", "lock[$k]@$a AND lock[$k]@$b AND NOT ONCE banned[$k]@$a", null));
+    runAJob();
+    runAJob();
+    forgetWhatCanBe();
+    finish();
+
+    assertThat(base.base().forgotten().isEmpty()).isFalse();
+    assertThat(conclusions.get(0).terms().get(2).held()).isEqualTo(5);
+  }
+
+  @Test
   void aJobThatDiedWithTheLockStaysAndMatchesALaterHolder() {
     runAJob();
     ScriptedProbe dead = newJob();
@@ -106,7 +119,7 @@ class ForgottenJobsTest extends ScriptedBases {
     }
     BaseMaker maker = makerFrom(base.base(), needs);
     maker.forget(needs.forgettable());
-    base = base.next(maker, Map.of("w", 1L));
+    base = base.next(maker, Map.of("w", lastArming));
     return base.base();
   }
 

@@ -33,7 +33,7 @@ abstract class ScriptedBases implements Findings {
   long nowNanos;
   private final Map<String, Arming> armings = new HashMap<>();
   private MemoryBase stored = MemoryBase.START;
-  private long lastArming;
+  long lastArming;
 
   static void blink(ScriptedProbe process, String flag, int times) {
     for (int change = 0; change < 2 * times; change++) {

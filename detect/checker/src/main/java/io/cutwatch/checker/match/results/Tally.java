@@ -62,12 +62,17 @@ public final class Tally {
       held += term.negated() ? process.breaks().freshStarts() : 0;
       raisedTwice += process.raisedTwice(name);
     }
+    boolean lacksForgotten = blind && run.base().generation() > 0;
     if (term.once() && term.negated()) {
-      // It holds from each process's start, and never again. Forgotten ones go uncounted.
+      // It holds from each process's start, and never again.
       return new TermCount(
-          spelled(), processes().size(), run.base().generation() > 0, suggestion, raisedTwice);
+          spelled(),
+          ofForgotten.held() + processes().size(),
+          lacksForgotten,
+          suggestion,
+          raisedTwice);
     }
-    boolean isBound = blind && (term.selectsKeys() || run.base().generation() > 0);
+    boolean isBound = lacksForgotten || (blind && term.selectsKeys());
     return new TermCount(spelled(), held, isBound, suggestion, raisedTwice);
   }
 
