@@ -23,7 +23,10 @@ public final class ChangeCursor {
   final List<Runnable> unfollowers = new ArrayList<>();
 
   private long[] places = NO_WORDS;
+  private boolean[] areDivided = {};
   private int size;
+  private int share;
+  private int shares = 1;
   private long leastPlace = Long.MAX_VALUE;
   private long unread;
   private long textBytes;
@@ -35,6 +38,7 @@ public final class ChangeCursor {
   private long[] frame = NO_WORDS;
   private int entry;
   private int leftInRun;
+  private boolean isRunDivided;
 
   @SuppressWarnings("UnusedVariable") // Written so that the compiler keeps the loads.
   private long touched;
@@ -46,7 +50,7 @@ public final class ChangeCursor {
   }
 
   /** While no shard runs. */
-  void add(long step, long place, long latest, int textWords) {
+  void add(long step, long place, boolean isDivided, long latest, int textWords) {
     if (wokenAtStep != step) {
       wokenAtStep = step;
       wake.run();
@@ -56,6 +60,7 @@ public final class ChangeCursor {
       leastPlace = PageRing.GONE;
       return;
     }
+    areDivided[size] = isDivided;
     places[size++] = place;
     leastPlace = Math.min(leastPlace, place);
     unread += PageRing.count(place);
@@ -63,8 +68,9 @@ public final class ChangeCursor {
   }
 
   private boolean resize(int length) {
-    boolean granted = length <= MAX_PLACES && heap.hold((long) Long.BYTES * length);
+    boolean granted = length <= MAX_PLACES && heap.hold((Long.BYTES + 1L) * length);
     places = granted ? Arrays.copyOf(places, length) : places;
+    areDivided = Arrays.copyOf(areDivided, places.length);
     return granted;
   }
 
@@ -78,8 +84,27 @@ public final class ChangeCursor {
     return latestTime;
   }
 
+  /** From now on it passes over the divided flags' keys of other shares, without a look at them. */
+  public void keepTo(int ownShare, int ofShares) {
+    share = ownShare;
+    shares = ofShares;
+  }
+
+  private boolean isOwn(long[] words, int at) {
+    return ChangeList.restOfRouteAt(words, at) % shares == share;
+  }
+
+  /** How many entries {@link #next} will reach. None may have been missed. */
   public long unread() {
-    return unread;
+    long others = 0;
+    for (int i = shares == 1 ? size : 0; i < size; i++) {
+      long[] words = ring.frame(places[i]);
+      int at = PageRing.offset(places[i]);
+      for (int left = areDivided[i] ? PageRing.count(places[i]) : 0; left > 0; left--, at++) {
+        others += isOwn(words, at) ? 0 : 1;
+      }
+    }
+    return unread - others;
   }
 
   /** Of the unread entries' keys. */
@@ -116,6 +141,14 @@ public final class ChangeCursor {
 
   /** Moves on to the next entry, or returns false if there is none. */
   public boolean next() {
+    boolean found = nextOfAnyShare();
+    while (found && isRunDivided && !isOwn(frame, entry)) {
+      found = nextOfAnyShare();
+    }
+    return found;
+  }
+
+  private boolean nextOfAnyShare() {
     if (leftInRun > 0) {
       leftInRun--;
       entry++;
@@ -127,6 +160,7 @@ public final class ChangeCursor {
     if (nextPlace == loadedPlaces) {
       loadAhead();
     }
+    isRunDivided = shares > 1 && areDivided[nextPlace];
     long place = places[nextPlace++];
     frame = ring.frame(place);
     entry = PageRing.offset(place);
@@ -145,8 +179,10 @@ public final class ChangeCursor {
       long[] words = ring.frame(places[i]);
       int at = PageRing.offset(places[i]);
       for (int left = PageRing.count(places[i]); left > 0; left--, at++) {
-        EventRow event = ChangeList.eventAt(words, at);
-        sum += event.time() + event.detail();
+        if (shares == 1 || !areDivided[i] || isOwn(words, at)) {
+          EventRow event = ChangeList.eventAt(words, at);
+          sum += event.time() + event.detail();
+        }
       }
     }
     touched = sum;

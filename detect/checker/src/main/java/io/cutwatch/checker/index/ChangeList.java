@@ -10,7 +10,7 @@ import java.util.Arrays;
  * <pre>
  * run:    flag and bucket, the words of its keys' texts, how many entries; the latest time;
  *         then the entries
- * entry:  the timeline, a {@link #print} of the key, how far before the entry its event lies
+ * entry:  the timeline, the key's route but for its bucket, how far before the entry its event lies
  * </pre>
  */
 final class ChangeList {
@@ -49,8 +49,8 @@ final class ChangeList {
         entries = Arrays.copyOf(entries, keys.length);
       }
       keys[count] = (long) flag * ChangeLogs.BUCKETS + route % ChangeLogs.BUCKETS;
-      entries[count++] =
-          (long) timeline << Integer.SIZE | (long) print(route) << Character.SIZE | offset;
+      long rest = route / ChangeLogs.BUCKETS;
+      entries[count++] = PackedPoint.of(timeline, rest << Character.SIZE | offset);
     }
 
     /** Adds the list to the draft that has the events. */
@@ -92,7 +92,12 @@ final class ChangeList {
   }
 
   static int timelineAt(long[] words, int entry) {
-    return (int) (words[entry] >>> Integer.SIZE);
+    return PackedPoint.timeline(words[entry]);
+  }
+
+  /** The key's {@link Key#route}, divided by the number of buckets. */
+  static int restOfRouteAt(long[] words, int entry) {
+    return (int) (PackedPoint.time(words[entry]) >>> Character.SIZE);
   }
 
   /** Only its getters are of use. */
@@ -146,7 +151,7 @@ final class ChangeList {
   }
 
   int printOf(int index) {
-    return (int) words[entry(index)] >>> Character.SIZE;
+    return (char) restOfRouteAt(words, entry(index));
   }
 
   EventRow event(int index) {

@@ -36,13 +36,14 @@ public final class ChangeLogs {
    * The cursor gets the events that are read from now on. Shards may call this at once.
    *
    * @param buckets a bit for each that is wanted
+   * @param isDivided whether the flag's keys are {@link ChangeCursor#keepTo divided among shares}
    */
-  public void follow(ChangeCursor cursor, Interest interest, int buckets) {
+  public void follow(ChangeCursor cursor, Interest interest, int buckets, boolean isDivided) {
     Listeners.Sink sink =
         (changes, from, count) -> {
           int textWords = changes.textWords();
           textWords = count == 1 && textWords > 0 ? changes.event(from).textWords() : textWords;
-          cursor.add(steps, changes.place(from, count), changes.latestTime(), textWords);
+          cursor.add(steps, changes.place(from, count), isDivided, changes.latestTime(), textWords);
         };
     cursor.unfollowers.add(listen(new Listeners.Listener(interest, buckets, sink, false)));
   }

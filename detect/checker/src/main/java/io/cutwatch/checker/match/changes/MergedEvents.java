@@ -49,7 +49,8 @@ public final class MergedEvents {
   }
 
   private void follow(Interest interest) {
-    run.changes().follow(log, interest, share.bucketsOf(interest.flag()));
+    int flag = interest.flag();
+    run.changes().follow(log, interest, share.bucketsOf(flag), share.divides(flag));
   }
 
   void close() {
@@ -81,30 +82,28 @@ public final class MergedEvents {
     followedVersion = run.changes().version();
     scans.expectThrough(log.latestTime());
     missed |= log.hasMissed();
-    long coming = log.unread();
+    share.narrow(log);
+    long coming = missed ? 0 : log.unread();
     if (missed
         || (pending.hasEarly() && order.isHeldSince(readinessVersion))
         || pending.size() + coming > (long) MAX_PENDING * run.stride()
         || !pending.reserve(coming, log.textBytes())) {
       scanInstead(missed);
     } else if (coming > 0 || pending.hasEarly()) {
-      pending.arrange(readLog());
+      pending.arrange(readLog((int) coming));
     }
     log.passAll();
     scans.addNewProcesses();
     return true;
   }
 
-  private Change[] readLog() {
-    Change[] added = new Change[(int) log.unread()];
+  private Change[] readLog(int coming) {
+    Change[] added = new Change[coming];
     int count = 0;
-    // The cursor has only this part's buckets.
-    boolean isWhole = share.isWhole();
     for (log.rewind(); log.next(); ) {
       EventRow event = log.event();
       if (event.type() != HistoryFormat.DAMAGE
           && event.type() != HistoryFormat.RESUME
-          && (isWhole || share.needs(event.flag(), event.route()))
           && scans.acceptLogged(log.timeline(), event.position())) {
         added[count++] = Change.of(run, log.timeline(), event);
       }

@@ -2,6 +2,7 @@ package io.cutwatch.checker.match.elimination;
 
 import static io.cutwatch.checker.match.pattern.Atom.NO_VARIABLE;
 
+import io.cutwatch.checker.index.ChangeCursor;
 import io.cutwatch.checker.index.ChangeLogs;
 import io.cutwatch.checker.index.FlagNames;
 import io.cutwatch.checker.index.Key;
@@ -107,6 +108,11 @@ public final class Share {
     return FlagNames.isKeyed(flag)
         ? !sharedOut.get(flag) || watch.assignment().hasBucket(bucket)
         : bucket == 0;
+  }
+
+  /** Leaves the cursor only the changes that it {@link #needs(int, int) needs} of its buckets. */
+  public void narrow(ChangeCursor cursor) {
+    cursor.keepTo(watch.assignment().share(), watch.assignment().shares());
   }
 
   /** Whether no other checker has any of the instances. */
