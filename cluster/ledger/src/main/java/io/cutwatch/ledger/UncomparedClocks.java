@@ -1,6 +1,7 @@
 package io.cutwatch.ledger;
 
 import io.cutwatch.wire.HostId;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -68,12 +69,20 @@ final class UncomparedClocks {
 
   /** Those that share no reference with this clock, even by way of others. */
   static Set<String> apartFrom(String clock, Map<String, ? extends Set<Long>> references) {
-    Set<String> apart = new HashSet<>(references.keySet());
     Set<Long> reached = new HashSet<>(references.get(clock));
-    for (boolean grew = true; grew; ) {
+    // Mostly all share a timekeeper. Each host reports, so that case must cost a host little.
+    Set<String> apart = new HashSet<>();
+    references.forEach(
+        (other, theirs) -> {
+          if (Collections.disjoint(reached, theirs)) {
+            apart.add(other);
+          }
+        });
+    for (boolean grew = !apart.isEmpty(); grew; ) {
       grew = false;
       for (var other : references.entrySet()) {
-        if (other.getValue().stream().anyMatch(reached::contains) && apart.remove(other.getKey())) {
+        if (!Collections.disjoint(reached, other.getValue())) {
+          apart.remove(other.getKey());
           grew |= reached.addAll(other.getValue());
         }
       }

@@ -31,7 +31,7 @@ public abstract class DialledLink implements Link.Handler {
     return answered;
   }
 
-  final boolean isClosed() {
+  public final boolean isClosed() {
     return closed;
   }
 

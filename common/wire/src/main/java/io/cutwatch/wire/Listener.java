@@ -17,7 +17,11 @@ import org.slf4j.LoggerFactory;
  * must be among the {@link LocalCallers}.
  */
 final class Listener implements EventLoop.User {
-  /** About as many as one thread completes in a second, so that none is given up half done. */
+  /**
+   * About as many as one thread completes in a second, so that none is given up half done. Further
+   * callers wait in the kernel's queue. One that was turned away would make its keys all over
+   * again.
+   */
   static final int MAX_HANDSHAKES = 64;
 
   private static final Logger LOG = LoggerFactory.getLogger(Listener.class);
@@ -66,7 +70,8 @@ final class Listener implements EventLoop.User {
   private void resume() {
     try {
       watch = watch == null ? shared.loop().watch(channel, this) : watch;
-      watch.set(SelectionKey.OP_ACCEPT, SelectionKey.OP_ACCEPT);
+      int wanted = handshakes < MAX_HANDSHAKES ? SelectionKey.OP_ACCEPT : 0;
+      watch.set(wanted, wanted);
     } catch (IOException e) {
       pause(e);
     }
@@ -85,7 +90,11 @@ final class Listener implements EventLoop.User {
   public void ready(int operations) {
     try {
       SocketChannel caller;
-      for (int i = 0; i < ACCEPTS_PER_TURN && (caller = channel.accept()) != null; i++) {
+      for (int i = 0;
+          i < ACCEPTS_PER_TURN
+              && handshakes < MAX_HANDSHAKES
+              && (caller = channel.accept()) != null;
+          i++) {
         admit(caller);
       }
     } catch (IOException e) {
@@ -96,13 +105,19 @@ final class Listener implements EventLoop.User {
   private void admit(SocketChannel caller) throws IOException {
     if (shared.credential() == null) {
       admitIfOwnUser(caller);
-    } else if (handshakes < MAX_HANDSHAKES) {
-      var link = new TcpLink(shared, outcome -> handshakes--);
-      link.adopt(caller);
-      handshakes++;
-      answer(link);
     } else {
-      caller.close(); // That costs next to nothing, and the caller will dial again.
+      var link = new TcpLink(shared, outcome -> countHandshakes(-1));
+      link.adopt(caller);
+      countHandshakes(1);
+      answer(link);
+    }
+  }
+
+  private void countHandshakes(int more) {
+    boolean wasFull = handshakes == MAX_HANDSHAKES;
+    handshakes += more;
+    if ((wasFull || handshakes == MAX_HANDSHAKES) && channel.isOpen()) {
+      resume();
     }
   }
 

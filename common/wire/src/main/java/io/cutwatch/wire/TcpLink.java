@@ -51,6 +51,9 @@ final class TcpLink implements Link, EventLoop.User {
   private static final int CONNECT_MILLIS = 2_000;
   private static final int HANDSHAKE_MILLIS = 10_000;
 
+  /** A caller may be far back in the queue of a store that a thousand hosts dial at once. */
+  private static final int CALLERS_HANDSHAKE_MILLIS = 20_000;
+
   /** So that one link's backlog cannot keep the thread from the others. */
   private static final int READS_PER_TURN = 32;
 
@@ -128,8 +131,15 @@ final class TcpLink implements Link, EventLoop.User {
       open();
     } else {
       state = State.SHAKING_HANDS;
-      shared.loop.after(HANDSHAKE_MILLIS, () -> giveUpIf(state != State.OPEN));
-      tls = new Tls(shared.credential, dialled, shared.buffers, socket().out);
+      shared.loop.after(
+          dialled ? CALLERS_HANDSHAKE_MILLIS : HANDSHAKE_MILLIS,
+          () -> giveUpIf(state != State.OPEN));
+      tls =
+          new Tls(
+              shared.credential,
+              dialled ? (InetSocketAddress) peer : null,
+              shared.buffers,
+              socket().out);
       take(emptyBuffer().flip());
     }
   }
@@ -281,7 +291,7 @@ final class TcpLink implements Link, EventLoop.User {
 
   /** Call every second. It sends a pulse if it has been idle, and closes if the other end has. */
   void checkLiveness() {
-    if (state != State.WAITING && state != State.CONNECTING) {
+    if (state == State.OPEN || (!dialled && state != State.WAITING)) {
       Liveness.Step step = liveness.check(wantsBytes());
       if (step == Liveness.Step.CLOSE) {
         close();

@@ -2,12 +2,15 @@ package io.cutwatch.wire;
 
 import java.io.EOFException;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
+import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLEngineResult;
 import javax.net.ssl.SSLEngineResult.HandshakeStatus;
 import javax.net.ssl.SSLEngineResult.Status;
 import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
 
 /** Feeds one link's bytes through an {@link SSLEngine}, which does all of TLS. */
 final class Tls {
@@ -24,12 +27,18 @@ final class Tls {
   private HandshakeStatus needs;
   private boolean established;
 
-  Tls(Credential credential, boolean client, Buffers buffers, Outgoing out) throws SSLException {
+  /** {@code server} is null at the server's end. A client resumes its last session with it. */
+  Tls(Credential credential, @Nullable InetSocketAddress server, Buffers buffers, Outgoing out)
+      throws SSLException {
     this.credential = credential;
     this.buffers = buffers;
     this.out = out;
-    engine = credential.sslContextForIssuedClients().createSSLEngine();
-    engine.setUseClientMode(client);
+    SSLContext context = credential.sslContextForIssuedClients();
+    engine =
+        server == null
+            ? context.createSSLEngine()
+            : context.createSSLEngine(server.getAddress().getHostAddress(), server.getPort());
+    engine.setUseClientMode(server != null);
     engine.setNeedClientAuth(true);
     engine.setEnabledProtocols(new String[] {Credential.PROTOCOL});
     engine.beginHandshake();

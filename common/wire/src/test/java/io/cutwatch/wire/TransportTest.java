@@ -1,5 +1,6 @@
 package io.cutwatch.wire;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -11,18 +12,22 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
-import java.net.SocketTimeoutException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSessionContext;
 import javax.net.ssl.TrustManager;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -63,29 +68,64 @@ class TransportTest {
   }
 
   @Test
-  void callersBeyondTheLimitOfHandshakesAreTurnedAwayUntilThereIsRoom() throws Exception {
+  void callersBeyondTheLimitOfHandshakesWaitUntilThereIsRoom() throws Exception {
     Credential credential = Credential.load(OURS);
-    try (Transport server = new Transport("server", credential)) {
-      Address address = server.listen(ANY_PORT, TransportTest::echo);
+    var admitted = new Semaphore(0);
+    try (Transport server = new Transport("server", credential);
+        Transport client = new Transport("client", credential)) {
+      Address address =
+          server.listen(
+              ANY_PORT,
+              link -> {
+                admitted.release();
+                return echo(link);
+              });
       List<Socket> slowCallers = new ArrayList<>();
       for (int i = 0; i < Listener.MAX_HANDSHAKES; i++) {
         slowCallers.add(new Socket(address.host(), address.port()));
       }
-      try (Socket oneMore = new Socket(address.host(), address.port())) {
-        assertThat(oneMore.getInputStream().read()).isEqualTo(-1);
-      }
-      slowCallers.get(0).setSoTimeout(1);
-      assertThatThrownBy(() -> slowCallers.get(0).getInputStream().read())
-          .isInstanceOf(SocketTimeoutException.class);
-      slowCallers.get(0).setSoTimeout(0);
+      admitted.acquire(Listener.MAX_HANDSHAKES);
+      var answered = new CompletableFuture<Boolean>();
+      Link.Handler oneMore =
+          handler(echo -> answered.complete(true), () -> answered.complete(false));
+      client.execute(() -> client.dial(address, oneMore).send(HELLO));
+
+      assertThat(admitted.tryAcquire(300, MILLISECONDS)).isFalse();
+      assertThat(answered).isNotDone();
+      slowCallers.get(0).close();
+      assertThat(answered.get(60, SECONDS)).isTrue();
 
       for (Socket caller : slowCallers) {
-        caller.shutdownOutput();
-        caller.getInputStream().readAllBytes();
         caller.close();
       }
+    }
+  }
 
-      assertThat(isAnswered(address, credential)).isTrue();
+  @Test
+  void aCallerThatDialsAgainResumesItsSessionAndKeepsItsBearer() throws Exception {
+    Credential ofClient = Credential.load(OURS);
+    BlockingQueue<Bearer> bearers = new LinkedBlockingQueue<>();
+    try (Transport server = new Transport("server", Credential.load(OURS))) {
+      Address address =
+          server.listen(
+              ANY_PORT,
+              link ->
+                  handler(
+                      message -> {
+                        bearers.add(link.bearer());
+                        link.send(message);
+                      },
+                      () -> {}));
+      SSLSessionContext sessions = ofClient.sslContextForIssuedClients().getClientSessionContext();
+      Set<Long> creationTimes = new HashSet<>();
+      for (int dial = 0; dial < 3; dial++) {
+        assertThat(isAnswered(address, ofClient)).isTrue();
+        Collections.list(sessions.getIds())
+            .forEach(id -> creationTimes.add(sessions.getSession(id).getCreationTime()));
+      }
+
+      assertThat(creationTimes).hasSize(1);
+      assertThat(bearers).containsExactly(Bearer.CLUSTER, Bearer.CLUSTER, Bearer.CLUSTER);
     }
   }
 
