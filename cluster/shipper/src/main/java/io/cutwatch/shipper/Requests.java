@@ -88,20 +88,33 @@ final class Requests {
         links.stream().filter(link -> link.isWritable() && link.view() != null).toList();
     if (!usable.isEmpty()) {
       turn = asked == null ? turn : usable.indexOf(asked) + 1;
-      asked = usable.get(Math.floorMod(turn, usable.size()));
+      int passed = 0;
+      while (passed < usable.size() && inTurn(usable, passed).owesAnswer()) {
+        passed++;
+      }
+      turn += passed % usable.size();
+      asked = inTurn(usable, 0);
+      // The next store in turn may be silent too, as when a zone is lost.
+      for (int i = 1; tries == 0 && holdsUpPages() && i < usable.size(); i++) {
+        inTurn(usable, i).hail();
+      }
       asked.send(new Message.Request(id, queue.element().request()));
       // If the ledger is merely busy with a thousand hosts, repeating often would keep it so.
       long millis = patienceMillis << Math.min(MAX_DOUBLINGS, tries / 2);
-      sendAtMillis = clock.millis() + (tries++ == 0 ? firstPatienceMillis() : millis);
+      sendAtMillis =
+          clock.millis()
+              + (tries++ == 0 && holdsUpPages() ? Lane.QUESTIONS.patienceMillis : millis);
     }
   }
 
-  /** What pages wait for turns from a silent store as soon as they would. */
-  private long firstPatienceMillis() {
+  private StoreLink inTurn(List<StoreLink> links, int later) {
+    return links.get(Math.floorMod(turn + later, links.size()));
+  }
+
+  /** Such a request turns from a silent store as soon as pages would. */
+  private boolean holdsUpPages() {
     HostRequest request = queue.element().request();
-    return request instanceof HostRequest.Register || request instanceof HostRequest.ReportClock
-        ? Lane.QUESTIONS.patienceMillis
-        : patienceMillis;
+    return request instanceof HostRequest.Register || request instanceof HostRequest.ReportClock;
   }
 
   void replied(Message.Reply reply, StoreLink from) {

@@ -76,7 +76,7 @@ final class Router {
   void listen(boolean hurried, long now) {
     boolean listens = false;
     for (StoreLink link : links()) {
-      boolean chosen = !listens && link.isQuiet(now);
+      boolean chosen = !listens && !link.spare && link.isQuiet(now);
       link.setPatient(!hurried && !chosen);
       listens |= chosen;
     }
@@ -95,9 +95,8 @@ final class Router {
     long now = dispatcher.clock.millis();
     keptUntilMillis.values().removeIf(until -> until <= now);
     for (StoreLink link : links()) {
-      if (!link.isClosed() && keptUntilMillis.containsKey(link.address)) {
-        wanted.add(link.address);
-      }
+      link.spare =
+          !link.isClosed() && keptUntilMillis.containsKey(link.address) && wanted.add(link.address);
     }
     links.keep(wanted);
   }

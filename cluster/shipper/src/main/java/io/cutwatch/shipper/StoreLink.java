@@ -22,6 +22,9 @@ final class StoreLink extends DialledLink {
   private static final long DISTRUST_MILLIS = 30_000;
   private static final long TRUSTED = Long.MAX_VALUE;
 
+  /** It is only kept in case it is needed again. */
+  boolean spare;
+
   private final Dispatcher dispatcher;
   private List<Stretch> queued = new ArrayList<>();
   private int queuedBytes;
@@ -36,6 +39,7 @@ final class StoreLink extends DialledLink {
   private String member = "";
   private long progressAtMillis = Long.MIN_VALUE;
   private long lastWaitMillis;
+  private boolean hailed;
 
   StoreLink(Dispatcher dispatcher, Link.Dialer dialer, Address address) {
     super(dialer, address);
@@ -65,6 +69,7 @@ final class StoreLink extends DialledLink {
       dispatcher.noteLull(this, lull.position());
     } else if (message instanceof Message.Hints latest) {
       hints = latest;
+      hailed = false;
       dispatcher.routeSoon();
     } else if (message instanceof Message.Refusal refusal) {
       dispatcher.refused(refusal.cause());
@@ -104,6 +109,16 @@ final class StoreLink extends DialledLink {
   /** Whether it has had no pages for a while, so that its store has little to say. */
   boolean isQuiet(long nowMillis) {
     return isUp() && sentPagesAtMillis < nowMillis - QUIET_MILLIS;
+  }
+
+  /** Finds out whether the store is there, which an idle link does not show for seconds. */
+  void hail() {
+    hailed = true;
+    link.send(dispatcher.registration.greeting());
+  }
+
+  boolean owesAnswer() {
+    return hailed;
   }
 
   void setPatient(boolean patient) {

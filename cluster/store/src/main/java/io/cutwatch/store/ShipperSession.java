@@ -57,6 +57,7 @@ final class ShipperSession implements Link.Handler {
       use = latest;
     } else if (message instanceof Message.Ship greeting) {
       spoolIds = greeting.spoolIds();
+      link.send(store.shippers.hints());
     } else {
       throw new MalformedException("a shipper may not send " + message.getClass().getSimpleName());
     }

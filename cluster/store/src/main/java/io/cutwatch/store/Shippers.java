@@ -63,6 +63,10 @@ final class Shippers {
     store.thread.after(1, this::show);
   }
 
+  Message.Hints hints() {
+    return hints;
+  }
+
   void hintsChanged() {
     doublings = (int) Arrays.stream(CROWDS).filter(bound -> sessions.size() > bound).count();
     int acknowledgementMillis = Message.Hints.FIRST.acknowledgementMillis() << doublings;

@@ -25,7 +25,8 @@ public sealed interface Message {
   int MAX_RUNS = 1_000;
 
   /**
-   * Opens a shipper's link, and is repeated when its spool gets a new id.
+   * Opens a shipper's link, and is repeated when its spool gets a new id, or to see whether the
+   * store is there. The answer is then {@link Hints}.
    *
    * @param spoolIds as in {@link HostId}, newest first
    */
