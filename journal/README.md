@@ -36,6 +36,8 @@ snapshots and the transfer of a snapshot. The last column names any later decisi
 | | [plain-channels](plain-channels.md) | one small loop in place of Netty, and the JDK's TLS | |
 | | [bare-tick](bare-tick.md) | a tick from a budget for delay, with nothing in it but pages | the shipper's option, by [relay](relay.md) |
 | | [relay](relay.md) | a host sends one frame to one store, which passes it on; huge pages for a cold tick | |
+| | [counters](counters.md) | a shipper's code has no counters, and most ticks only ship; what a node's other threads and its restart take | |
+| | [handshake-storms](handshake-storms.md) | a stall of the nodes does not set off redials | |
 | | [data-path](data-path.md) | stores count the copies themselves, and share one log between histories | its files, by [pages](pages.md) |
 | | [cheaper-data-path](cheaper-data-path.md) | a lazy third copy, the tick, and placement by group | its work for each history, by [pages](pages.md) |
 | | [retention](retention.md) | trimming behind a base | its restarts and count tables, by [resuming](resuming.md) |

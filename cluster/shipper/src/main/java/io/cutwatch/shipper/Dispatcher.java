@@ -118,7 +118,7 @@ public final class Dispatcher {
   /**
    * Sends one frame, or more if it is behind or some store fails, and does whatever else is due. It
    * runs with cold caches, and costs by the methods that it enters. So while all is calm, most
-   * calls do nothing but ship: see journal/bare-tick.md.
+   * calls do nothing but ship: see journal/counters.md.
    *
    * @return the milliseconds until it should be called again
    */
