@@ -76,6 +76,7 @@ final class StreamWriter {
   /** What was confirmed at the last look, which comes again at this time. */
   private long confirmedEarlier;
 
+  private long confirmedLongAgo;
   private long lookAtMillis;
   private boolean backlog;
 
@@ -219,6 +220,7 @@ final class StreamWriter {
       for (Delivery delivery : deliveries) {
         delivery.sent = Math.max(delivery.sent, isBypassed(delivery) ? confirmedEarlier : 0);
       }
+      confirmedLongAgo = confirmedEarlier;
       confirmedEarlier = confirmed;
       lookAtMillis = nowMillis + DIRECT_MILLIS;
     }
@@ -339,9 +341,16 @@ final class StreamWriter {
    */
   private void dropConfirmed() {
     long upTo = confirmed;
-    for (int i = 0; i < deliveries.size() && keptBytes <= shareBytes / 2; i++) {
-      Delivery delivery = deliveries.get(i);
-      upTo = delivery.takesPages() ? Math.min(upTo, delivery.sent) : upTo;
+    if (keptBytes <= shareBytes / 2) {
+      int takers = 0;
+      for (int i = 0; i < deliveries.size(); i++) {
+        if (deliveries.get(i).takesPages()) {
+          takers++;
+          upTo = Math.min(upTo, deliveries.get(i).sent);
+        }
+      }
+      // The third store may still be being dialled, and the other two may fail before it fetches.
+      upTo = takers < Placement.COPIES ? Math.min(upTo, confirmedLongAgo) : upTo;
     }
     if (upTo > first) {
       List<Page> dropped = pages.subList(0, (int) (upTo - first));
