@@ -65,3 +65,32 @@ The shippers took 0.9, of which a third was compiling the paths that only a fail
 | A node compiles after 100 calls, not 8 | With less inlining it compiles for 2.3 s at its start. But the code that runs once a second would then be compiled in the second minute, in every run |
 | One commit for a step's detections | By arithmetic, it saves a third of the commits at 60 a second and few at 20, for 7 ms. Those milliseconds buy more as a longer tick |
 | Rarer acknowledgements and pulses | They are about 7% of a shipper, and its patience with a silent store rests on them |
+
+## Together
+
+`soak --transport memory --shippers 60 --pairs 0 --seed 9127`, with no TLS, three times in turn on 32 cores. The three loads ran at the same time. Every answer was right.
+The later build has changes to the checker too, so only the shippers and the stores' threads are this page's.
+
+| load | figure | `cecf1d87` | after |
+| --- | --- | --- | --- |
+| 20 s after 30, a tick of 50 ms | cores in all | 1.65, 1.59, 1.75 | 1.42, 1.46, 1.39 |
+| | shippers | 0.48, 0.47, 0.49 | **0.34, 0.34, 0.33** |
+| | stores' threads | 0.18, 0.16, 0.19 | 0.17, 0.17, 0.16 |
+| | p99, ms | 89, 85, 86 | 76, 81, 77 |
+| `--delay-budget 120`, a tick of 60 ms | cores in all | 1.47, 1.54, 1.55 | 1.33, 1.43, 1.28 |
+| | shippers | 0.39, 0.43, 0.42 | 0.30, 0.29, 0.28 |
+| | p99, ms | 105, 102, 129 | 98, 114, 96 |
+| `--faults nodes`, 30 s after 20 | cores in all | 3.86, 3.67, 4.37 | 3.62, 3.81, 3.67 |
+| | shippers | 0.97, 0.99, 1.05 | 0.84, 0.86, 0.83 |
+| | the nodes' first compilers | 0.81, 0.73, 0.85 | 0.66, 0.73, 0.69 |
+| | p99, ms | 155, 247, 198 | 176, 186, 211 |
+
+A tick of 60 ms saves a twentieth and leaves nothing of the budget, so it stays at 50. The stores of this load gained nothing that shows. The fleet was not timed again.
+
+## What stands in the way
+
+**Both targets are missed.** Of the 1.4 cores, checkers have 0.5, shippers 0.33, the ledger 0.22, the stores 0.21 and the nodes' compilers under 0.1.
+
+- A shipper's tick is 245 us, against a floor of 180, and its profile is flat.
+- At 60 detections a second the ledger takes ten times its floor. Nearly all of that is Ratis, on six threads of each voter. Only a Raft of our own, on the store's loop, would remove it.
+- Through faults, compilers take 1.2 cores, and no choice of their flags that was tried takes a third off without a cost to runs that have no fault.

@@ -34,6 +34,9 @@ With links kept, `SilentHoldersTest` failed: a new run's pages waited 1.3 s for 
 been taken back unproven. A trace showed neither. The links had merely changed their order, and the request went to two dead stores in a row, which could always have happened.
 A shipper now hails the other stores as it asks the first, and turns to one that has answered.
 
+Another world of that test then lost two holders 0.35 s into a run, and the third lacked its first page. Most likely two kept links had confirmed the page, and the shipper had dropped it, before the third link was up.
+While fewer than three stores take a stream, its confirmed pages now stay for 0.5 to 1 s.
+
 ## Not built
 
 | option | why not |

@@ -212,6 +212,7 @@ These are the three profiled runs of `92215649`. Parts under 1% are in the rest.
 5. **The last ones.** The hosts stole up to 1.4 cores from a checking machine with seed 4105, whose delay was the second worst.
 6. **The run that was 26 s behind is not explained.** It found no plant for its first minute, and matching took over twice its usual time, a sixth of it in the code that reads conditions and matches names.
    Neither a second run of that seed nor three replays of it showed that.
+7. **"The ledger, HTTP and the rest" is mostly the rest:** all rows under 1%, the checker's and the recorder's among them. [By thread](counters.md#where-it-goes), the ledger and HTTP take about 250 ns on one machine.
 
 **A wrong guess.** A pool forgets which of its watches admit each process whenever one joins, and works that out by matching names. But no watch joins in the fleet, and it took under 1% of each replay. The change was not kept.
 
