@@ -82,6 +82,7 @@ snapshots and the transfer of a snapshot. The last column names any later decisi
 | | [one-row](one-row.md) | a key's flags in one row, readers as turns, and a collector that waits | |
 | | [deadlines](deadlines.md), [key-table](key-table.md) | every clause on the path of turns, and rows against a flat table | |
 | | [forgetting-counts](forgetting-counts.md) | a base forgets the keys that have rested | |
+| | [once](once.md) | a first rise as an interval of its own, and a group as the starts of its earliest match | |
 | | [cycles](cycles.md) | rings of any length, by a sweep and a topological order | |
 | | [key-parts](key-parts.md), [gauges](gauges.md), [holds](holds.md), [leaked-holds](leaked-holds.md) | tokens, numbers, threads and `TWICE`, with no pairs of values | |
 | | [catching-up](catching-up.md), [waiting-keys](waiting-keys.md) | what a late host's return cost, and new keys in a table on disk | |

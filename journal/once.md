@@ -28,9 +28,51 @@ reports the first members that are proved, and not the same on every checker.
 it as it reads any prelude. But every base writes all of it again. The layered tables of `TWICE` would write only what is
 new. They were not used, since a matcher would then need a second way to learn of a rise, in joins too.
 
+**Gauges.** `ONCE depth > 5` is `ONCE` of the derived flag that the comparison already has.
+
+**Work that never finishes.** Under `FOR 5m`, every started job is a proposal that can be no match for five minutes.
+So proposals wait in queues, and get a brief look at growing ages (`Postponements`). Keeping a refuted rise out of the
+index, and putting off the first look, took the effort for a change from 59 to 46.
+
+## A group is the starts of its earliest match
+
+The cuts at which a conjunction holds have a least one. So `ONCE (A AND B)` holds at a cut exactly if that cut includes
+the starts of the earliest match of `A AND B`. The group is eliminated by itself, and its starts then stand beside the
+other terms as intervals that never end. `verify` needs no new kind of proof.
+
+A rise at any later time may need a match of any age, under a binding that nobody has asked about yet. To trim, a base
+would have to keep every binding's earliest match. That is not built, so such a watch holds trimming back.
+
+## What it costs
+
+`measuring/benchmarks/forms NAME processes 50000 100 2`: 600 processes and about 100,000 changes a second, three runs on
+four reserved cores of a machine whose load was 111. The time is one thread's in matching, in ns a change.
+
+| form | effort | run 1 | run 2 | run 3 | median, as a multiple of the lock's |
+| --- | --- | --- | --- | --- | --- |
+| `lock` | 36 | 594 | 706 | 612 | |
+| `unpaid` | 40 | 472 | 417 | 504 | 0.8 |
+| `stuck-anywhere` | 46 | 720 | 659 | 655 | 1.1 |
+| `once-one-store` | 22 | 707 | 718 | 696 | 1.2 |
+| `stuck` | 46 | 784 | 809 | 1,108 | 1.3 |
+| `once-voted` | 52 | 1,059 | 1,070 | 1,085 | **1.7** |
+| `stale-read` | 37 | 1,137 | 1,421 | 1,224 | **2.0** |
+| `once-group` | 58 | 1,347 | 1,304 | 1,272 | **2.1** |
+
+The target is 1.5. Three more forms ran once, for 4 s, on an earlier build whose lock took 498: `once-quorum` **1,086**,
+`once-fencing` **3,671** and `once-diverged` **5,602**. Without `ONCE`, the last two took 3,788 and 4,096, so most of
+that is the comparing of keys' parts. In that run `unpaid` took 820 and `stuck` 953, and `stuck-anywhere` gave up at the
+finish, when it made an instance of every job that was still waiting. It no longer does.
+
+Age is bounded only by counted effort, in `EveryFormEffortTest`. No live run at the full rate, and no long one with a
+retention, has had a watch with `ONCE`.
+
 ## How it was tested
 
 `OnceOracle` tries every binding, every choice of namesakes and every combination of intervals, by full vector clocks.
 `CrossingsTest` holds the checker to it with restarts, kills, namesakes, every clause, late watches, re-arming, trims and
 split shares. `OnceAmidFaultsTest` adds doubts, full spools, lost histories and lost hosts. At twelve times their usual
 seeds they found one wrong answer: in a played trace, `NOT ONCE` ignored a namesake whose whole history was lost.
+Groups brought three more. Two bindings of a group could share an instance's id, and so be reported with the wrong
+values. `verify` refuted right detections where a group named a namesake, and where an interval that began with a death
+stood beside `NOT ONCE` under vector stamps.
