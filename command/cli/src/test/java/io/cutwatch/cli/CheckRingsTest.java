@@ -48,6 +48,15 @@ class CheckRingsTest {
   }
 
   @Test
+  void anExplanationCountsAProcessWithTwoArcsOnce() throws IOException {
+    Outcome outcome = check("stuck: " + DEADLOCK, List.of("b,c", "a,b", "c,a"), "--explain");
+
+    assertThat(outcome.expect(1).out())
+        .contains("The last that each had heard")
+        .doesNotContain("of the cut's");
+  }
+
+  @Test
   void aBaselineAndAKnownEntryKnowARingWhicheverArcClosedIt() throws IOException {
     String first = check("w: " + DEADLOCK, List.of("a,b", "b,c", "c,a"), "--json").expect(1).out();
     Path baseline = Files.writeString(directory.resolve("first.json"), first);

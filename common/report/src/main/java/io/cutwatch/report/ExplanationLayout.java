@@ -139,7 +139,7 @@ final class ExplanationLayout {
     long inCut =
         excerpt.lanes().stream()
             .filter(lane -> lane.interval() != null)
-            .map(Excerpt.Lane::process)
+            .map(Excerpt.Lane::history)
             .distinct()
             .count();
     long shown = hearers(excerpt).size();
