@@ -3,7 +3,7 @@
 **Problem.** A burst of the fleet brings 8.5M records in a second, and a racer on four cores took in 5.4 to 6.8M. Both racers matched everything, the second just behind the first.
 So the p99 was 0.4 to 0.7 s on one machine, and [1.4 s on several](where-the-time-goes.md#with-one-way-of-reading). A quiet tick took the first racer 25 ms too.
 
-**Result.** The p99 is about 0.2 s on one machine, with fewer cores. **The target of 100 ms is still missed.**
+**Result.** The p99 is 0.12 to 0.22 s on one machine, but most of that gain is from cheaper matching. With that, leading all gives 0.21 to 0.28 s. **The target of 100 ms is still missed.**
 
 ## The design
 
@@ -23,7 +23,7 @@ It replaces the second racer's held batches, and its patience for the first one'
 ## Live
 
 `soak --shape fleet --retain 60 --warm-up 30 --seconds 30 --seed 4104`, on 32 idle cores with no TLS. Each of six nodes was pinned to four cores. Each figure is one run, and every answer was right.
-**The two groups did not take turns, and the second also has an hour's changes to the index and the matchers.** The replay below has this change alone.
+**The two groups did not take turns, and the second also has an hour's changes to the index and the matchers.**
 
 | build | shippers | nodes' cores | delay in ms at 50, 99 and 100% |
 | --- | --- | --- | --- |
@@ -33,6 +33,15 @@ It replaces the second racer's held batches, and its patience for the first one'
 | the same, `--spread 3` | 30 | 7.3; 6.5 | 67, 328, 489; 66, 221, 434 |
 | **leading half** | 30 | **3.4** | **61, 196, 349** |
 | the same | 150 | 3.6 | 66, 207, 293 |
+
+Later, one build took turns with itself, twice each, with 30 shippers. In the first row one racer led all, and the other trailed with all. The ranges overlap, and two runs are too few to be sure.
+
+| | nodes' cores | delay in ms at 50, 99 and 100% | plants over 100 ms |
+| --- | --- | --- | --- |
+| one racer leads all | 3.8; 3.4 | 64, 280, 338; 64, 214, 300 | 12; 12% |
+| **each leads half** | 3.5; 3.3 | 60, 224, 318; 60, 120, 209 | 8; 5% |
+
+The worst delays were mostly in the first burst that was measured, about 40 s after the nodes started.
 
 So spreading buys the same delay with one to three more cores, since each further node reads the whole run. The fleet stays whole.
 On separate machines, one build with this change still had bursts of 0.7 to 1.4 s. Those machines take about twice as long for a message, so the half that is led is too much for them.
@@ -79,3 +88,5 @@ Beside a fault that gives 8,000 detections a second, a cheap watch had a p99 of 
 - **A shard that waits for a disk or a store still holds up its step.** In the live fleet, reads of the store took at most 21 ms of any second that was looked at, so [views](no-barrier.md#what-is-left) were not built.
   After hosts had been cut off on separate machines, though, all four threads of a racer waited for old blocks in 11 of 20 samples. So each millisecond of such waits now brings in a spare thread. That was not timed.
 - **A run near a share's capacity is not split.** 10,030 processes at 8M messages a second, on six nodes of four cores, were 1 to 2 s behind after 40 s, and gaining.
+- **A split still comes too late.** At 12M, that run was split in three 22 s after its start, though the rule now needs only 8. Why was not traced. The heirs took over 43 s later, and plants were still at least 15 s late.
+  It was stopped before its verdicts. With `--spread 3`, its median was 0.4 s and its p99 2.2. Three shares read only 1.4 times as fast as the load, so any backlog lasts. A run would have to be split by its rate, before it has one.
