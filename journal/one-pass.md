@@ -3,7 +3,7 @@
 **Problem.** Every checking node reads the whole run, so the index bounds both a burst and a spread run. On separate machines `soak --profile` gave it about 400 ns a message for each node,
 where a replay gave 125 to 190. Six nodes of 8 cores fell behind at 15M messages a second, and left half of their cores idle.
 
-**Result.** A backlog of 10,030 processes takes 34 to 37 ns a message on eight threads with the lock watch, where it took 52. On one thread the index is only a seventh to a sixth cheaper.
+**Result.** A backlog of 10,030 processes takes 35, 36 and 42 ns a message on eight threads with the lock watch, where it took 40, 45 and 44 in turn with those. A first, single pair had shown twice that gain. On one thread the index is about a seventh cheaper. The aim was to halve it.
 
 Figures are ns a message. `big` has 10,030 processes. Unless they say otherwise, they are from the second replay in one JVM, so that the compiler has finished, on reserved cores of a busy machine.
 The same build differed by up to 15% between runs there.
@@ -28,13 +28,15 @@ Each of 16 tasks had sorted its own receives over all senders, so a sender's 30 
 
 ## What changed
 
+Each row is one pair of runs.
+
 | change | measure | before | after |
 | --- | --- | --- | --- |
 | The encoder appends each message to one of 32 partitions by sender. A task sorts one partition at a time, in its cache | `big` on eight threads: CPU to encode and transpose | 133 | 99 |
 | | the same on one thread | 71 | 69 |
 | A row's entry is noted as the row is written. No page is read again to list it, and news is not copied through a page | `big`: listing | 7.3 | 3.4 |
 | A landmark's followers are sought in the receives that the encoder has at hand, and its past beside the next pass | `big` on eight threads: the longest task while no shard runs | 6 | 2 |
-| **Those three together** | `big` as a backlog on eight threads, elapsed, with the lock watch | 52 | 37 |
+| **Those three together** | `big` as a backlog on eight threads, elapsed, with the lock watch, in that first pair | 52 | 37 |
 | A change that is not the first of its kind is counted in a loop with no call | `big`; the fleet | 5.4; 6.8 | 3.0; 2.5 |
 | The closed cut has a heap of words | the fleet, in five steps a tick | 22 | 12 |
 | A change's elapsed time and key are decoded with no branch, and a run of receives is left sooner | decoding alone: the fleet; `big`, the best of three | 18.6; 14.4 | 16.8; 13.1, which is within the noise |
