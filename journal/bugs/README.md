@@ -571,6 +571,7 @@ their file names.
 - [An export or a wait outlasted a revocation](revoked-credential-keeps-reading.md)
 - [A revoked shipper's history got in through a node that was cut off](revoked-shipper-through-cut-node.md)
 - [A change was made whose body came after the revocation](revoked-upload-still-changes.md)
+- [A trace's ring was reported before a listed history had come](ring-reported-before-a-listed-history.md)
 - [A spare host's fast clock answered future roll calls](roll-call-answer-from-the-future.md)
 - [`finish --roster-seen` left out a process whose history was lost](roster-seen-omits-a-rebooted-process.md)
 - [The processes seen became a roster though they could not be all](roster-seen-without-everybody.md)

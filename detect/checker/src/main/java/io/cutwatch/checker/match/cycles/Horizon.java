@@ -60,7 +60,7 @@ final class Horizon {
     laggard = null;
     processes().forEach(this::lookAt);
     if (run.opened().size() < run.all().size()) {
-      run.all().stream().filter(each -> !each.isOpened() && isUnread(each)).forEach(this::lookAt);
+      run.all().stream().filter(each -> !each.isOpened() && isComing(each)).forEach(this::lookAt);
     }
     expectedMicros = run.hasReadEveryList() ? Math.max(seenMicros, listedMicros()) : seenMicros;
     if (absentVersion != run.outlineVersion()) {
@@ -91,9 +91,15 @@ final class Horizon {
     if (!process.isOpened()
         || process.isScripted()
         || process.known() < watch.origin().floor(process)) {
-      return isUnread(process) || process.isOpened() ? HistoryFormat.NO_WALL : Long.MAX_VALUE;
+      return process.isOpened() || isComing(process) ? HistoryFormat.NO_WALL : Long.MAX_VALUE;
     }
     return isUnread(process) ? process.latestWall() : process.lastLookWall();
+  }
+
+  /** A live host may never send what it has listed, but the rest of a trace is sure to come. */
+  private boolean isComing(Timeline process) {
+    return isUnread(process)
+        || (process.isAwaited() && !processes().isEmpty() && processes().get(0).isScripted());
   }
 
   private static boolean isUnread(Timeline process) {
