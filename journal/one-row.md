@@ -39,6 +39,9 @@ A replay has no retention. So these are from sampled stacks of both racers, for 
 | the collector | 42; 40 | 19; 17 |
 | of all that, and the rest: scratch pages that were on disk | 59; 58 | 28; 23 |
 
+In a spread run, a share read every change's event to find its key. A page's list now has the key's whole route, so it reads only its own. For one share of six on `big`'s two lock watches,
+the shards took 34 and 39 against 38 and 39, in two runs each on a busy machine: a tenth at most. Other shares' changes also no longer count towards the limit at which a share falls back on scans, which no replay reaches.
+
 ## What lost
 
 | tried | result |

@@ -44,12 +44,12 @@ import io.cutwatch.watch.AllBut;
 import io.cutwatch.watch.Glob;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.LongConsumer;
 import java.util.function.ToLongFunction;
+import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
@@ -106,7 +106,10 @@ public final class VariableMatcher implements Matcher {
   /**
    * The last end of each history that was taken, by its time. After a load, each is taken again.
    */
-  private final Map<Timeline, Long> deathsSeen = new HashMap<>();
+  private final Long2LongHashMap deathsSeen = new Long2LongHashMap(-1);
+
+  private List<Timeline> newDeaths = List.of();
+  private long deathsVersion = -1;
 
   /** The only instance, if there are no variables. */
   private @Nullable Instance only;
@@ -343,7 +346,7 @@ public final class VariableMatcher implements Matcher {
   /** A death lowers no flag, but it can begin an outage, and it takes the gauges' values. */
   private boolean takeDeaths() {
     for (Timeline process : untakenDeaths()) {
-      deathsSeen.put(process, process.known());
+      deathsSeen.put(process.number(), process.known());
       negated.stream().forEach(flag -> wakeWaiters(process, flag));
       if (proposer.wantsSplits()) {
         long last = process.known();
@@ -393,10 +396,18 @@ public final class VariableMatcher implements Matcher {
     if (!watch.limits().seesDeaths()) {
       return List.of();
     }
-    return run.opened().stream()
-        .filter(process -> process.hasEnded() && changes.through(process) == process.known())
-        .filter(process -> deathsSeen.getOrDefault(process, -1L) < process.known())
+    // A turn asks several times, and most of a long run's processes have ended.
+    if (deathsVersion != run.version()) {
+      deathsVersion = run.version();
+      newDeaths = run.opened().stream().filter(this::hasNewDeath).toList();
+    }
+    return newDeaths.stream()
+        .filter(process -> hasNewDeath(process) && changes.through(process) == process.known())
         .toList();
+  }
+
+  private boolean hasNewDeath(Timeline process) {
+    return process.hasEnded() && deathsSeen.get(process.number()) < process.known();
   }
 
   private void wakeWaiters(Timeline process, int flag) {
