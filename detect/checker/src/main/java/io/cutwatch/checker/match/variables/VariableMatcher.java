@@ -49,7 +49,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.LongConsumer;
 import java.util.function.ToLongFunction;
-import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
@@ -103,13 +102,7 @@ public final class VariableMatcher implements Matcher {
    */
   private long[] splitsSeen = {};
 
-  /**
-   * The last end of each history that was taken, by its time. After a load, each is taken again.
-   */
-  private final Long2LongHashMap deathsSeen = new Long2LongHashMap(-1);
-
-  private List<Timeline> newDeaths = List.of();
-  private long deathsVersion = -1;
+  private final TakenDeaths deaths = new TakenDeaths();
 
   /** The only instance, if there are no variables. */
   private @Nullable Instance only;
@@ -346,7 +339,7 @@ public final class VariableMatcher implements Matcher {
   /** A death lowers no flag, but it can begin an outage, and it takes the gauges' values. */
   private boolean takeDeaths() {
     for (Timeline process : untakenDeaths()) {
-      deathsSeen.put(process.number(), process.known());
+      deaths.take(process);
       negated.stream().forEach(flag -> wakeWaiters(process, flag));
       if (proposer.wantsSplits()) {
         long last = process.known();
@@ -393,21 +386,7 @@ public final class VariableMatcher implements Matcher {
   }
 
   private List<Timeline> untakenDeaths() {
-    if (!watch.limits().seesDeaths()) {
-      return List.of();
-    }
-    // A turn asks several times, and most of a long run's processes have ended.
-    if (deathsVersion != run.version()) {
-      deathsVersion = run.version();
-      newDeaths = run.opened().stream().filter(this::hasNewDeath).toList();
-    }
-    return newDeaths.stream()
-        .filter(process -> hasNewDeath(process) && changes.through(process) == process.known())
-        .toList();
-  }
-
-  private boolean hasNewDeath(Timeline process) {
-    return process.hasEnded() && deathsSeen.get(process.number()) < process.known();
+    return watch.limits().seesDeaths() ? deaths.untaken(run, changes::through) : List.of();
   }
 
   private void wakeWaiters(Timeline process, int flag) {
