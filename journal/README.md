@@ -92,6 +92,7 @@ snapshots and the transfer of a snapshot. The last column names any later decisi
 | | [one-way-in](one-way-in.md) | what really held the fleet back, and one way in which all history is read | |
 | | [bursts](bursts.md) | where the live fleet's time goes, and caches by rate | |
 | | [evidence](evidence.md), [retention-and-churn](retention-and-churn.md), [ended-processes](ended-processes.md) | explaining a detection after its trim, trimming while processes come and go, and what those keep | |
+| | [forgetting-processes](forgetting-processes.md) | a run forgets the processes that have ended, and one that would fill a disk waits in its spools | |
 | | [evidence-in-batches](evidence-in-batches.md) | why each slow trim made the next one slower | |
 | | [simulated-trimming](simulated-trimming.md) | the simulation runs the real trimming and resumption | |
 | teams | [projects](projects.md), [credentials](credentials.md) | hosts and runs kept apart; roles, revocation and the log of acts | |
