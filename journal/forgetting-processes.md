@@ -100,7 +100,7 @@ A full store takes no page, not even the one that would let it trim. The store c
 | Let each history ship up to a common level | Not built. Their rates differ a hundredfold |
 | Pause the run at nine tenths, but for the hosts that are away, and 16 KiB of each history | Chosen. The first stamps that a paused process takes are enough to show that it follows the old intervals |
 
-The old test filled a disk of 64 MB at once, and waited for the store to be full. That is still not survived, since a node looks only once a second. The new test takes 16 s over it.
+A flood that fills a disk of 64 MB at once is still not survived, since a node looks only once a second. Its test is still expected to fail. The new test takes 16 s over the same flood.
 
 ## What is left
 

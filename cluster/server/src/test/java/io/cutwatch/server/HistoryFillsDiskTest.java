@@ -25,6 +25,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A run's history is larger than its node's disk. */
 @Tag("root")
@@ -95,6 +96,30 @@ class HistoryFillsDiskTest {
         eventually(
             "the match is found, and the rest is checked",
             () -> cluster.client.report("r", 0).lastSequence() == 2);
+      }
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a full store takes no page, and only that page would let a trim make room",
+      withExceptions = AssertionError.class)
+  void historyThatWouldLetItBeTrimmedIsStillTaken() throws InterruptedException {
+    try (var cluster = new TestCluster(root, 1, null)) {
+      cluster.startShipper();
+      var watch = new WatchSpec("w", "busy@a AND busy@b", null);
+      cluster.client.startRun(
+          "r",
+          new RunStart(List.of("a", "b"), List.of(), List.of(watch))
+              .retaining(Duration.ofSeconds(1)));
+      try (Probe late = cluster.probe("r", "b")) {
+        Flag awaited = late.flag("busy");
+        flood(cluster, "r", NOTES);
+        awaitFullStore(cluster);
+        Thread.sleep(10_000); // Long enough for the flood to take what spent files give back.
+        awaited.set(true);
+
+        eventually("the match is found", () -> cluster.client.runs().get(0).detections() > 0);
       }
     }
   }
