@@ -28,6 +28,7 @@ An "eager" build gives a process up after 5 s and forgets 200 at a time, in plac
 | `f2488a0c` | 3 | 4 s | 44,963, none forgotten | kill, pause, shippers | 1,086 |
 | `4bf0f9e9` | 3 | 4 s | 20,818, about 18,000 forgotten | kill, pause of one and of all, shippers | 554 |
 | 0.5.0, then `09ee8536`, eager | 3 | 4 s | 1,742, none forgotten | upgrade while live, pause, shippers | 311 |
+| 0.5.0, then `4bf0f9e9`, eager | 3 | 4 s | 2,044, about 1,500 forgotten | upgrade while live, kill, pause, shippers | 243 |
 
 The two runs of over 30,000 jobs fell behind in trimming. Some of their watches were removed to help, and are not counted.
 Neither got as far as the end of `verify`, or an export. The run that did forget 18,000 had no keyed outage, no `WHILE ALIVE` and no late watch,
@@ -41,7 +42,7 @@ detection, and none lacked one without a gap.
 
 - **Reused names stop the trimming of a watch on the wall clock.** Jobs took their names at random from 1,000, on one host, so most
   were restarts. On one eager node with a retention of 2 s, a plain lock watch kept 22 to 31 KB throughout. With `WHILE ALIVE` or
-  `WITHIN 0ms` it went from 57 to 204 KB in a minute, and the hold aged as fast as time passed. With 20 names it was flat. On the
+  `WITHIN 0ms` it went from 57 to 204 KB in a minute, and the hold aged as fast as time passed. With 20 names it was flat, and so it was with a new name for each job. On the
   usual build the cut moved about 8 s in over five minutes. The likely cause is `TrimBounds.keepSignsOfLife`: a process that has come back is
   not gone, so its first death pins the cut, however old. Some such process is always back. This is open.
 - The count of a `NOT ONCE` term left out forgotten processes, and was not marked as a bound. That is mended.
