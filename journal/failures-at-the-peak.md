@@ -8,3 +8,5 @@ And what does it cost when a racer fails with that half behind? Are the answers 
 One machine has no power to lose, and cannot give six nodes and 300 shippers cores of their own. The smallest cluster that answers both has six machines of 4 cores for the nodes, and four of 8 for the service.
 
 A run now [forgets ended processes](forgetting-processes.md). Does a live run get past 131,072 of them, with right answers and a flat heap? At 300 new ones a second that takes three nodes of 4 cores and three machines for the service, for ten minutes.
+
+A stall of all nodes for 6 s left the fleet far behind. Is that new, and does it help if reading waits for shards however far behind they are? That takes four such clusters, side by side.

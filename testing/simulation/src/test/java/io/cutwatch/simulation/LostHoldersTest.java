@@ -21,6 +21,9 @@ class LostHoldersTest {
   private static final int WORLDS = 10;
   private static final long PATIENCE_MILLIS = 10_000;
 
+  /** For so long, a shipper could still give its confirmed pages to a store that comes back. */
+  private static final long SHIPPERS_KEEP_PAGES_MILLIS = 1_000;
+
   @Test
   void theLeaveEndsOnlyOnceTheSilentNodeIsBack() {
     worlds(PlantedBug.NONE)
@@ -37,7 +40,7 @@ class LostHoldersTest {
   }
 
   @Test
-  void orOnceJustWhatItAloneHasIsGivenUp() {
+  void theLeaveEndsOnceJustWhatTheSilentNodeAloneHasIsGivenUp() {
     worlds(PlantedBug.NONE)
         .forEach(
             world -> {
@@ -93,6 +96,7 @@ class LostHoldersTest {
                         .allMatch(spool -> spool.everReleased() == spool.history.bytes().length),
                 PATIENCE_MILLIS))
         .isTrue();
+    world.time.runFor(SHIPPERS_KEEP_PAGES_MILLIS);
     world.promises.diskDamaged(wiped);
     wiped.losePower();
     wiped.replaceDisk(new FakeDisk(world.random, world.bug));
