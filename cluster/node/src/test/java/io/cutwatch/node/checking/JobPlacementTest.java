@@ -4,66 +4,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.checker.Lead;
 import io.cutwatch.ledger.Command;
-import io.cutwatch.ledger.LocalLedger;
-import io.cutwatch.ledger.Member;
-import io.cutwatch.ledger.Run;
-import io.cutwatch.model.Holdup;
-import io.cutwatch.model.Share;
-import io.cutwatch.model.Spread;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.node.peers.Job;
-import io.cutwatch.node.peers.NodeHealth;
 import io.cutwatch.wire.Address;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.BiPredicate;
-import java.util.function.Predicate;
-import java.util.function.ToDoubleFunction;
-import java.util.function.ToLongBiFunction;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The nodes' decisions, on a made-up clock and made-up health. */
-class JobPlacementTest {
-  private static final Job WHOLE = Job.whole("r");
-  private static final WatchSpec KEYED = new WatchSpec("w", "f[$k]@$x AND f[$k]@$y", null);
-  private static final Holdup LATE_HOST = new Holdup(Holdup.Cause.HOST, List.of(), 2_000);
-
-  private final LocalLedger ledger = LocalLedger.inMemory();
-  private final List<Address> members = new ArrayList<>();
-  private final Map<Address, Standby> standbys = new HashMap<>();
-  private final Set<Address> down = new HashSet<>();
-  private final Set<Address> withAnotherRun = new HashSet<>();
-  private final Set<Address> borrowing = new HashSet<>();
-  private BiPredicate<Address, Job> behind = (node, job) -> false;
-  private BiPredicate<Address, Job> troubled = (node, job) -> false;
-  private ToLongBiFunction<Address, Job> lag = (node, job) -> 1;
-  private Predicate<Address> awaitsHost = node -> false;
-  private ToDoubleFunction<Address> cores = node -> 4;
-  private int matchingPercent;
-  private final Map<Address, Spreader> spreaders = new HashMap<>();
-  private List<Address> ranked;
-  private int questions;
-  private long nowNanos;
-
-  @BeforeEach
-  void startRun() {
-    ledger.submit(new Command.StartRun("r", null, List.of(), List.of(KEYED), 0)).join();
-    join(5);
-    ranked = plan().ranking(WHOLE);
-  }
-
+class JobPlacementTest extends PlacementFixture {
   @ParameterizedTest
   @CsvSource({"1, 0", "2, 1 0", "5, 2 1 0 3 4"})
   void upkeepGoesFirstToTheNodeAfterTheRacers(int nodes, String order) {
@@ -133,10 +90,6 @@ class JobPlacementTest {
     }
   }
 
-  private List<Lead> leads(int... ranks) {
-    return IntStream.of(ranks).mapToObj(i -> standbys.get(ranked.get(i)).leadOf(WHOLE)).toList();
-  }
-
   @Test
   void racersThatStartSlowlyAreGivenTime() {
     behind = (node, job) -> true;
@@ -156,16 +109,6 @@ class JobPlacementTest {
     down.add(ranked.get(0));
     assertThat(checkersAfter(5)).containsExactly(0, 1);
     assertThat(checkersAfter(15)).containsExactly(0, 1, 2);
-  }
-
-  @Test
-  void aBacklogThatOnlyGrowsIsSplitWithinEightSeconds() {
-    pass(20);
-    overload((node, job) -> nowNanos);
-    pass(5);
-    assertThat(run().spread().size()).isOne();
-    pass(3);
-    assertThat(run().spread().size()).isEqualTo(2);
   }
 
   @ParameterizedTest
@@ -211,8 +154,9 @@ class JobPlacementTest {
     assertThat(plan().racers(WHOLE)).isEqualTo(ranked.subList(0, 2));
   }
 
-  @Test
-  void aRestartedRacerChecksAtOnceAndItsPartnerLeadsAllUntilItKeepsUp() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRestartedRacerChecksAtOnceAndItsPartnerLeadsAllUntilItKeepsUpOrFails(boolean partnerFails) {
     Address racer = ranked.get(0);
     down.add(racer);
     pass(5);
@@ -222,22 +166,15 @@ class JobPlacementTest {
     assertThat(checkersAfter(25)).containsExactly(0, 1, 2);
     assertThat(leads(1)).containsExactly(Lead.ALL);
 
+    if (partnerFails) {
+      down.add(ranked.get(1));
+      assertThat(checkersAfter(1)).startsWith(0);
+      assertThat(leads(0)).containsExactly(Lead.ALL);
+      down.clear();
+    }
     behind = (node, job) -> false;
     assertThat(checkersAfter(20)).containsExactly(0, 1);
     assertThat(leads(0, 1)).containsExactly(Lead.EVEN, Lead.ODD);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"1, 1", "0, 1", "-1, 2"})
-  void aSplitIsCalledOffAndNotTriedAgainUnlessItsHeirsGain(long gapGrowth, int shares) {
-    overload((node, job) -> nowNanos + (job.equals(WHOLE) ? 0 : (1L << 40) + gapGrowth * nowNanos));
-    pass(20);
-    assertThat(run().spread().size()).isEqualTo(2);
-    pass(60);
-    assertThat(run().spread().size()).isEqualTo(shares);
-    pass(300);
-    assertThat(run().spread().size()).isEqualTo(shares);
-    assertThat(run().spread().cover()).containsExactly(Share.WHOLE);
   }
 
   @Test
@@ -251,20 +188,6 @@ class JobPlacementTest {
     assertThat(checkersAfter(60)).containsExactly(0, 1, 2);
     lag = (node, job) -> 2;
     assertThat(checkersAfter(60)).containsExactly(0, 1);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"0, 0", "1.2, 2.2"})
-  void aRunIsNotSplitOntoNodesWhoseMachinesAreFull(double othersCores, double racersCores) {
-    overload((node, job) -> nowNanos);
-    // The others may have over half as many cores as the racers, but use some themselves.
-    cores = node -> jobs(node).isEmpty() ? othersCores : racersCores;
-    assertThat(checkersAfter(60)).containsExactly(0, 1);
-    assertThat(run().spread().size()).isOne();
-
-    cores = node -> 4;
-    pass(1);
-    assertThat(run().spread().size()).isEqualTo(2);
   }
 
   @Test
@@ -410,136 +333,6 @@ class JobPlacementTest {
   }
 
   @Test
-  void anOverloadedRunIsSplitOntoNodesThatJoinAndItsDonorStays() {
-    overload((node, job) -> nowNanos + (ranked.subList(0, 2).contains(node) ? 0 : 1));
-    pass(3);
-    join(1);
-    pass(8);
-    assertThat(run().spread().size()).as("shares while nodes may still be joining").isOne();
-    pass(4);
-    assertThat(run().spread().cover()).containsExactly(Share.WHOLE);
-    assertThat(plan().racers(WHOLE)).isEqualTo(ranked.subList(0, 2));
-    assertThat(plan().split().jobs())
-        .flatMap(plan()::racers)
-        .hasSameSizeAs(members)
-        .doesNotHaveDuplicates();
-
-    lag = (node, job) -> job.equals(WHOLE) ? nowNanos : nowNanos + 1;
-    pass(30);
-    assertThat(run().spread().cover()).containsExactly(Share.WHOLE);
-    lag = (node, job) -> nowNanos;
-    pass(4);
-    assertThat(run().spread().cover()).isEqualTo(Share.WHOLE.split(3));
-    assertThat(members).allMatch(node -> jobs(node).size() == 1);
-  }
-
-  @Test
-  void onlyTheShareThatIsOverloadedIsSplitAndItsHeirsAreInTwoZones() {
-    join(1);
-    nameZones(2);
-    raise(2);
-    overload((node, job) -> nowNanos);
-    behind = (node, job) -> job.shareIn(run()).equals(new Share(1, 2));
-    pass(60);
-    assertThat(run().spread().cover())
-        .containsExactly(new Share(0, 2), new Share(1, 4), new Share(3, 4));
-    assertThat(members).allMatch(node -> jobs(node).size() == 1);
-  }
-
-  @Test
-  void aRunIsNotSplitWhileItCatchesUpOrMostlyIndexesOrHasNoPairOfNodesLeft() {
-    overload((node, job) -> Duration.ofSeconds(70).toNanos() - nowNanos);
-    pass(60);
-    overload((node, job) -> nowNanos);
-    matchingPercent = 10;
-    pass(60);
-    matchingPercent = 90;
-    down.addAll(ranked.subList(3, 5));
-    pass(60);
-    assertThat(run().spread().size()).isOne();
-    down.clear();
-    pass(1);
-    assertThat(run().spread().size()).isEqualTo(2);
-  }
-
-  @Test
-  void aSplitIsEvenThoughTheOverloadHoldsUpAnotherRunOnItsThirdChecker() {
-    join(1);
-    down.add(plan().racers(WHOLE).get(0));
-    pass(2);
-    down.clear();
-    behind = (node, job) -> true;
-    lag = (node, job) -> plan().racers(WHOLE).contains(node) ? 2 : 1;
-    assertThat(checkersAfter(60)).containsExactly(0, 1, 2);
-    withAnotherRun.add(plan().ranking(WHOLE).get(2));
-    overload((node, job) -> nowNanos);
-    pass(16);
-    assertThat(run().spread().size()).isEqualTo(3);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"3, 3", "30, 2"})
-  void aSplitWaitsBrieflyForANodeThatHasJustFallenSilent(int silentSeconds, int shares) {
-    overload((node, job) -> nowNanos);
-    pass(7);
-    join(1);
-    pass(9);
-    down.add(members.get(5));
-    pass(silentSeconds);
-    down.clear();
-    pass(silentSeconds < 5 ? 5 : 0);
-    assertThat(run().spread().cover()).isEqualTo(Share.WHOLE.split(shares));
-  }
-
-  @ParameterizedTest
-  @CsvSource({"-2, 1", "0, 2", "1, 2"})
-  void aBacklogThatFallsBetweenBurstsIsSplitOnlyIfEachLeavesAsMuchAsTheLast(int drift, int shares) {
-    overload((node, job) -> 1_000 * (400 + drift * seconds() - 10 * (seconds() % 10)));
-    pass(70);
-
-    assertThat(run().spread().size()).isEqualTo(shares);
-  }
-
-  @Test
-  void aSplitIsCalledOffIfItsDonorCatchesUpByItself() {
-    overload((node, job) -> job.equals(WHOLE) ? nowNanos : 2 * nowNanos);
-    pass(20);
-    assertThat(run().spread().size()).isEqualTo(2);
-    behind = (node, job) -> false;
-    pass(15);
-
-    assertThat(run().spread().entries()).map(Spread.Entry::share).containsExactly(Share.WHOLE);
-    assertThat(checkersAfter(30)).containsExactly(0, 1);
-  }
-
-  private long seconds() {
-    return Duration.ofNanos(nowNanos).toSeconds();
-  }
-
-  private void overload(ToLongBiFunction<Address, Job> lagBytes) {
-    behind = (node, job) -> true;
-    lag = lagBytes;
-    matchingPercent = 90;
-  }
-
-  private void nameZones(int zones) {
-    for (Address node : members) {
-      ledger
-          .submit(new Command.SetZone(node.toString(), "z" + members.indexOf(node) % zones))
-          .join();
-    }
-  }
-
-  /** Each with the node that it copies from. */
-  private Map<Address, Address> keepers() {
-    Map<Address, Address> keepers = new HashMap<>();
-    standbys.forEach(
-        (node, standby) -> keepers.computeIfAbsent(node, n -> standby.kept().get(WHOLE)));
-    keepers.keySet().removeAll(down);
-    return keepers;
-  }
-
-  @Test
   void aLargeClusterAsksAboutEachShareOnlyAFewTimesASecond() {
     raise(10);
     join(95);
@@ -609,91 +402,5 @@ class JobPlacementTest {
     behind = (node, job) -> false;
     troubled = (node, job) -> true;
     assertThat(checkersAfter(60, share)).containsExactly(0, 1);
-  }
-
-  private void join(int count) {
-    for (int i = 0; i < count; i++) {
-      var node = new Address(Address.LOOPBACK, 7000 + 3 * members.size());
-      members.add(node);
-      var plans = new Plans(node, ledger.view(), () -> List.copyOf(members));
-      standbys.put(node, new Standby(ledger.view(), plans));
-      spreaders.put(node, new Spreader(ledger, plans, () -> 0));
-      ledger.submit(new Command.PutMember(new Member(node.toString()))).join();
-    }
-  }
-
-  private void raise(int spread) {
-    ledger.submit(new Command.RaiseSpread("r", spread)).join();
-  }
-
-  private Run run() {
-    return ledger.view().run("r");
-  }
-
-  private Plan plan() {
-    return new Plan(run(), Candidates.of(ledger.view(), members));
-  }
-
-  private Set<Job> jobs(Address node) {
-    return standbys.get(node).jobs(run());
-  }
-
-  private void pass(int seconds) {
-    for (int i = 0; i < seconds; i++) {
-      nowNanos += Duration.ofSeconds(1).toNanos();
-      Map<Address, NodeHealth> health = new HashMap<>();
-      members.stream().filter(n -> !down.contains(n)).forEach(n -> health.put(n, health(n)));
-      for (Address node : members) {
-        var survey =
-            new HealthRound(
-                asked -> {
-                  questions += asked.size();
-                  return health;
-                });
-        standbys.get(node).review(survey, nowNanos);
-        spreaders.get(node).review(survey, node.equals(members.get(0)), nowNanos);
-      }
-    }
-  }
-
-  private List<Integer> checkersAfter(int seconds) {
-    return checkersAfter(seconds, WHOLE);
-  }
-
-  private List<Integer> checkersAfter(int seconds, Job job) {
-    pass(seconds);
-    return members.stream()
-        .filter(node -> jobs(node).contains(job))
-        .map(plan().ranking(job)::indexOf)
-        .sorted()
-        .toList();
-  }
-
-  private NodeHealth health(Address node) {
-    double own = jobs(node).isEmpty() ? 0.2 : 1.8;
-    return new NodeHealth(
-        new NodeHealth.Quorum(true, false, true, 3, ""),
-        0,
-        0,
-        new NodeHealth.Store(0, 0, false, null),
-        Stream.concat(
-                jobs(node).stream(),
-                Stream.of(Job.whole("other")).filter(job -> withAnotherRun.contains(node)))
-            .map(
-                job ->
-                    new NodeHealth.Checking(
-                        job,
-                        behind.test(node, job),
-                        borrowing.contains(node),
-                        troubled.test(node, job) ? "waiting for the store" : null,
-                        0,
-                        new NodeHealth.Pace(
-                            behind.test(node, job) ? lag.applyAsLong(node, job) : 0,
-                            matchingPercent,
-                            true,
-                            awaitsHost.test(node) ? LATE_HOST : null)))
-            .toList(),
-        List.of(),
-        new NodeHealth.Cores(own, Math.max(0, cores.applyAsDouble(node) - own)));
   }
 }
