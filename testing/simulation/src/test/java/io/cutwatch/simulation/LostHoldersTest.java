@@ -22,14 +22,14 @@ class LostHoldersTest {
   private static final long PATIENCE_MILLIS = 10_000;
 
   /** For so long, a shipper could still give its confirmed pages to a store that comes back. */
-  private static final long SHIPPERS_KEEP_PAGES_MILLIS = 1_000;
+  private static final long SHIPPERS_KEEP_PAGES_MILLIS = 1_250;
 
   @Test
   void theLeaveEndsOnlyOnceTheSilentNodeIsBack() {
     worlds(PlantedBug.NONE)
         .forEach(
             world -> {
-              SimulatedNode silent = loseHolders(world);
+              SimulatedNode silent = loseHolders(world, SHIPPERS_KEEP_PAGES_MILLIS);
               assertThat(finishesLeave(world, silent)).isFalse();
 
               silent.start();
@@ -44,7 +44,7 @@ class LostHoldersTest {
     worlds(PlantedBug.NONE)
         .forEach(
             world -> {
-              SimulatedNode silent = loseHolders(world);
+              SimulatedNode silent = loseHolders(world, SHIPPERS_KEEP_PAGES_MILLIS);
               assertThat(finishesLeave(world, silent)).isFalse();
 
               new WriteOffs(world, world.nodes.get(0)).acceptLoss(silent);
@@ -58,11 +58,29 @@ class LostHoldersTest {
             });
   }
 
+  /** The leave may end without the silent node, if the shippers still had what it alone held. */
+  @Test
+  void nothingIsLostIfTheHoldersGoRightAfterTheyConfirm() {
+    worlds(PlantedBug.NONE)
+        .forEach(
+            world -> {
+              SimulatedNode silent = loseHolders(world, 0);
+              if (!finishesLeave(world, silent)) {
+                silent.start();
+                assertThat(finishesLeave(world, silent)).isTrue();
+              }
+              assertThat(world.ledger.run().facts().losses()).isEmpty();
+            });
+  }
+
   @ParameterizedTest
   @EnumSource(names = {"HOSTS_REPORT_NOTHING", "WORD_OUTLIVES_ITS_ROUND"})
   void theInvariantCatchesAPlantedBug(PlantedBug bug) {
-    assertThatThrownBy(() -> worlds(bug).forEach(world -> finishesLeave(world, loseHolders(world))))
-        .hasMessageContaining("was removed with a copy");
+    for (long waitMillis : List.of(0L, SHIPPERS_KEEP_PAGES_MILLIS)) {
+      assertThatThrownBy(
+              () -> worlds(bug).forEach(each -> finishesLeave(each, loseHolders(each, waitMillis))))
+          .hasMessageContaining("was removed with a copy");
+    }
   }
 
   private static Stream<World> worlds(PlantedBug bug) {
@@ -74,7 +92,7 @@ class LostHoldersTest {
   }
 
   /** Returns the silent node. A leave that was called off has left the stores' earlier words. */
-  private static SimulatedNode loseHolders(World world) {
+  private static SimulatedNode loseHolders(World world, long waitMillis) {
     SimulatedNode behind = world.nodes.get(0);
     SimulatedNode wiped = world.nodes.get(1);
     SimulatedNode silent = world.nodes.get(2);
@@ -96,7 +114,9 @@ class LostHoldersTest {
                         .allMatch(spool -> spool.everReleased() == spool.history.bytes().length),
                 PATIENCE_MILLIS))
         .isTrue();
-    world.time.runFor(SHIPPERS_KEEP_PAGES_MILLIS);
+    if (waitMillis > 0) {
+      world.time.runFor(waitMillis);
+    }
     world.promises.diskDamaged(wiped);
     wiped.losePower();
     wiped.replaceDisk(new FakeDisk(world.random, world.bug));
