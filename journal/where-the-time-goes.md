@@ -230,3 +230,34 @@ These are the three profiled runs of `92215649`. Parts under 1% are in the rest.
 | longest delay, ms | 333; 260; 284 | 412; 388; 334 |
 
 So these changes gained this load nothing but a tenth of the shippers' CPU. Through faults its delay is longer, though within the target of 250 ms.
+
+## With leading halves
+
+Each racer now [leads half](leading-half.md) of the shards, a key has [one row](one-row.md), and a shipper's tick is [cheaper](counters.md). What do those gain the fleet together?
+
+Four clusters like the first ran side by side, in three zones. Each ran both builds in turn, with one seed, and `--retain 60 --warm-up 60 --seconds 60`. They had no profile, since [starting one stalls the nodes](failures-at-the-peak.md#a-stall-of-all-nodes).
+
+**A fault of the method.** All earlier runs on separate machines had `--clock-tolerance 500`. A match of the fleet's leases waits for the tolerance, so no p99 there could be under about 0.6 s. These runs had their clocks set first, and the default of 10 ms.
+
+| cluster | build | cores: nodes + shippers | times the limit | traffic | largest node, GiB | delay in ms at 50, 90, 99 and 100% | answers |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | `6e6a21eb` | 4.9 + 2.2 | 4.2 | 0.25 | 1.5 | 88; 230; 1,137; 1,579 | right |
+| | `cecf1d87` | | | | | **collapsed** | unchecked |
+| 2 | `cecf1d87` | 5.3 + 2.7 | 4.7 | 0.28 | 1.5 | 95; 315; 663; 890 | right |
+| | `6e6a21eb` | | | | | **collapsed** | unchecked |
+| 3 | `6e6a21eb` | 3.9 + 2.2 | 3.5 | 0.22 | 1.7 | 87; 164; 395; 649 | right |
+| | `cecf1d87` | 5.3 + 2.9 | 4.8 | 0.26 | 1.4 | 102; 520; 1,101; 1,446 | right |
+| 4 | `cecf1d87` | 4.5 + 2.8 | 4.3 | 0.24 | 2.1 | 98; 376; 1,109; 1,311 | right |
+| | `6e6a21eb` | 4.8 + 2.1 | 4.1 | 0.25 | 1.5 | 98; 423; 1,151; 1,636 | right |
+
+| stage, in ms at 50 and 99% | spool | sync | causes | search | commit |
+| --- | --- | --- | --- | --- | --- |
+| `cecf1d87` | 23-26; 50-52 | 6-14; 24-31 | 24-32; 584-1,023 | 16-22; 57-95 | 5-11; 50-126 |
+| `6e6a21eb` | 25-26; 50-51 | 6-13; 23-45 | 15-29; 320-1,082 | 9-14; 47-130 | 10-14; 55-137 |
+
+### What it says
+
+1. **The shippers take a fifth less, in every run.** The nodes' cores and the p99 have ranges that overlap, so these runs show no gain there. [One idle machine](leading-half.md#live) did.
+2. **The tail is still the bursts,** as a wait for the checker. A racer takes 1.0 to 1.4 cores more than a node that only stores, or 700 to 900 ns a message.
+3. **Two runs collapsed with no fault,** one of each build, within a minute of each other. All their nodes went from a sixth of their cores to over half, and none could reach a majority until the run was given up minutes later.
+   The clocks had been set six minutes before, so they may have drifted into a breach, which all 300 hosts then report to the ledger. That is a guess.
