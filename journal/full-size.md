@@ -35,4 +35,4 @@ The median host lost 8%, a tenth of them over 27%, and the worst 45%. The [toler
 
 ## A thousand hosts
 
-Not run yet.
+That has not been run with this design.

@@ -260,4 +260,4 @@ Four clusters like the first ran side by side, in three zones. Each ran both bui
 1. **The shippers take a fifth less, in every run.** The nodes' cores and the p99 have ranges that overlap, so these runs show no gain there. [One idle machine](leading-half.md#live) did.
 2. **The tail is still the bursts,** as a wait for the checker. A racer takes 1.0 to 1.4 cores more than a node that only stores, or 700 to 900 ns a message.
 3. **Two runs collapsed with no fault,** one of each build, within a minute of each other. All their nodes went from a sixth of their cores to over half, and none could reach a majority until the run was given up minutes later.
-   The clocks had been set six minutes before, so they may have drifted into a breach, which all 300 hosts then report to the ledger. That is a guess.
+   The clocks had been set six minutes before, so they may have drifted into a breach, which all 300 hosts then report to the ledger. [A drift made on purpose](bugs/breach-of-many-hosts-stops-the-ledger.md) did the same, and that is mended.

@@ -232,6 +232,7 @@ their file names.
 - [A backlog of ended processes used up a shipper's file handles at the finish](backlog-at-finish-exhausts-handles.md)
 - [A binary or long part of a key gave wrong verdicts](binary-or-long-key-part-gives-wrong-verdicts.md)
 - [A breach ended while a host was away](breach-ends-while-a-host-is-away.md)
+- [A breach among 300 hosts stopped the ledger](breach-of-many-hosts-stops-the-ledger.md)
 - [A breach never ended once the host with the wrong clock had left](breach-outlives-its-host.md)
 - [One host that was 50 ms off stopped all trimming](breach-stopped-trimming.md)
 - [A short breach wedged a count with a limit on the wall clock](breach-wedges-a-count.md)

@@ -242,7 +242,7 @@ final class RunClocks {
   }
 
   private boolean isAlone(String clock, Predicate<HostId> awaited) {
-    return uncompared.present(awaited).stream().allMatch(clock::equals)
+    return uncompared.present(awaited).allMatch(clock::equals)
         && referencesByHost.keySet().stream().noneMatch(this::hasOnlyOldReports);
   }
 

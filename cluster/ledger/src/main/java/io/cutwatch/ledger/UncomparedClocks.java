@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,7 +47,7 @@ final class UncomparedClocks {
     if (untilMicros == null || remaining != null) {
       return false;
     }
-    List<String> present = present(awaited);
+    List<String> present = present(awaited).toList();
     return !present.isEmpty()
         && present.stream().noneMatch(apartFrom(present.get(0), references)::contains);
   }
@@ -54,7 +55,7 @@ final class UncomparedClocks {
   /** Only if {@link #canEnd}. */
   void end(Predicate<HostId> awaited, long toMicros) {
     untilMicros = toMicros;
-    remaining = present(awaited).get(0);
+    remaining = present(awaited).findFirst().orElseThrow();
   }
 
   /** Those that had gone when it ended, and share no reference with those that remained. */
@@ -62,9 +63,12 @@ final class UncomparedClocks {
     return remaining == null ? Set.of() : apartFrom(remaining, references);
   }
 
-  /** The clocks whose shippers the run waits for. */
-  List<String> present(Predicate<HostId> awaited) {
-    return reporters.keySet().stream().filter(clock -> awaited.test(reporters.get(clock))).toList();
+  /**
+   * The clocks whose shippers the run waits for. It is lazy, since each report asks for each
+   * breach.
+   */
+  Stream<String> present(Predicate<HostId> awaited) {
+    return reporters.keySet().stream().filter(clock -> awaited.test(reporters.get(clock)));
   }
 
   /** Those that share no reference with this clock, even by way of others. */
