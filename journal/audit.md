@@ -341,7 +341,7 @@ So most had less than [they need](../docs/audit.md#what-it-needs), and the limit
 
 An earlier build of this release, on eight crowded cores, passed both upgrades and gave no wrong answer. It was late in `full-heir-wiped`, `full-overload-joined`, `full-zone-lost` (5.8 s),
 `full-members-change` (3.1 s and 5.4 s), `full-host-late` (24 s) and `full-repair-all-killed` (151 s).
-Earlier plays of `varied-trimmed-node-wiped` and `trimmed-rearmed` had [unexplained gaps](../README.md#needless-gaps-and-weaker-proofs), which did not recur.
+Earlier plays of `varied-trimmed-node-wiped` and `trimmed-rearmed` had [unexplained gaps](../docs/known-issues.md#needless-gaps-and-weaker-proofs), which did not recur.
 
 ## The same check with enough cores
 

@@ -1,7 +1,7 @@
 # Bugs
 
 Each page says how one bug showed, what caused it, and how it was mended and tested. The
-[known issues](../../README.md#known-issues) list those that are still open. Within a section, pages are in the order of
+[known issues](../../docs/known-issues.md) list those that are still open. Within a section, pages are in the order of
 their file names.
 
 ## gRPC
