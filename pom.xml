@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.cutwatch</groupId>
   <artifactId>cutwatch-parent</artifactId>
-  <version>0.5.0</version>
+  <version>0.6.0</version>
   <packaging>pom</packaging>
   <name>Cutwatch</name>
   <description>An online debugger that detects bad combined states in distributed programs.</description>

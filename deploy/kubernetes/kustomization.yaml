@@ -9,4 +9,4 @@ resources:
 images:
   - name: cutwatch
     newName: registry.example.com/cutwatch # where you pushed the image
-    newTag: 0.5.0
+    newTag: 0.6.0

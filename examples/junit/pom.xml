@@ -9,7 +9,7 @@
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
-    <cutwatch.version>0.5.0</cutwatch.version>
+    <cutwatch.version>0.6.0</cutwatch.version>
   </properties>
 
   <dependencies>
