@@ -1,6 +1,7 @@
 # Who may do what
 
-Found by reading the documents against the brief; the readers were models. None of this is fixed.
+Found by reading the documents against the requirements; the readers were models. None of this was fixed then.
+[Roles](../../docs/teams.md#credentials) and [a check of the caller's user](another-user-controls-cluster.md) have since been added.
 
 | finding | judgement |
 | --- | --- |

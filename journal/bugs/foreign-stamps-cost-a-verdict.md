@@ -1,6 +1,6 @@
 # A stamp from outside the run can cost it its verdict
 
-Found by reading the documents against the brief; the readers were models. **Mended for a stamp that fails its check. For a sound one it is a limit.**
+Found by reading the documents against the requirements; the readers were models. **Mended for a stamp that fails its check. For a sound one it is a limit.**
 
 **Shows as** `incomplete` where `never-held` is true, after a process accepts a made-up stamp, or a direct stamp of another run with a very large Lamport time.
 

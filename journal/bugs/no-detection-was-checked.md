@@ -1,6 +1,6 @@
 # No detection was checked before it was committed
 
-Found by the reviewer of the design, a model.
+Found by a model that reviewed the design.
 
 **How it showed.** With a planted bug that added 5 to each clock, a report said "heard 5 < until 2" and called that a match. The ledger also took a detection after a final `never-held` without a word.
 
