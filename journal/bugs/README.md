@@ -343,6 +343,7 @@ their file names.
 - [A founder's old disk elected itself](grown-founder-goes-on-alone.md)
 - [Tests of handovers failed on a busy machine](handover-tests-on-a-busy-machine.md)
 - [Stores warned of an AEAD fragment while shippers connected](handshake-given-up-in-the-clear.md)
+- [The live page listed a process twice](headline-lists-a-process-twice.md)
 - [Matches of healthy hosts are given up after another host loses records](healthy-hosts-match-missed-after-host-lost.md)
 - [A node's heap grew to gigabytes while it read a backlog](heap-grows-in-a-backlog.md)
 - [A node's heap grows with every process that a run has had](heap-grows-with-ended-processes.md)

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A detection in a list, without its proof, which for a wide cut takes megabytes.
  *
- * @param processes the first few of the cut's {@code width}
+ * @param processes the first few of the {@code width} processes in the cut
  * @param micros when the last of its intervals started
  * @param known its watch lists it as known
  */
@@ -27,13 +27,13 @@ public record Headline(
 
   public static Headline of(Reported reported) {
     Detection detection = reported.detection();
-    List<CutEntry> cut = detection.cut();
+    List<String> processes = detection.cut().stream().map(CutEntry::process).distinct().toList();
     return new Headline(
         reported.sequence(),
         detection.watch(),
         detection.bindings(),
-        cut.stream().limit(MAX_PROCESSES).map(CutEntry::process).toList(),
-        cut.size(),
+        processes.stream().limit(MAX_PROCESSES).toList(),
+        processes.size(),
         latestStart(detection),
         reported.known() != null);
   }
