@@ -23,10 +23,10 @@ class ReleasedBaseTest {
    */
   @Test
   void aRunThatWasTrimmedInVersionOneKeepsItsNumbersThroughLaterBases() throws IOException {
-    byte[] a = resource("a");
-    byte[] b = resource("b");
+    byte[] a = resource("base-1/a");
+    byte[] b = resource("base-1/b");
     var expected = Map.of("7", List.of(5L, 5L), "50", List.of(7L, 7L));
-    var run = new TrimmedRun(new MemoryBase(1, Map.of(), resource("base")));
+    var run = new TrimmedRun(new MemoryBase(1, Map.of(), resource("base-1/base")));
     assertThat(run.stored.base().cutoff(1).offset()).isGreaterThan(a.length / 3);
     run.check(a, b);
     assertThat(run.clashes).isEqualTo(expected);
@@ -38,8 +38,27 @@ class ReleasedBaseTest {
     assertThat(run.clashes).isEqualTo(expected);
   }
 
+  /** Release 0.5.0 made this base, of the first half of those histories. */
+  @Test
+  void aBaseOfVersionSixKeepsItsNumbersAndServesTheNextBase() throws IOException {
+    byte[] a = resource("base-1/a");
+    byte[] b = resource("base-1/b");
+    var expected = Map.of("7", List.of(5L, 5L), "50", List.of(7L, 7L));
+    var run = new TrimmedRun(new MemoryBase(1, Map.of(), resource("base-6/base")));
+    assertThat(run.stored.base().cutoff(1).offset()).isGreaterThan(a.length / 3);
+    run.check(a, b);
+    assertThat(run.clashes).isEqualTo(expected);
+
+    run.checkAndTrim(Arrays.copyOf(a, a.length * 3 / 4), Arrays.copyOf(b, b.length * 3 / 4));
+    assertThat(run.stored.allBytes()).isGreaterThan(run.stored.ownBytes());
+    run.clashes.clear();
+    run.check(a, b);
+    assertThat(run.clashes).isEqualTo(expected);
+    assertThat(run.bounds).isEmpty();
+  }
+
   private static byte[] resource(String name) throws IOException {
-    try (var in = ReleasedBaseTest.class.getResourceAsStream("/base-1/" + name)) {
+    try (var in = ReleasedBaseTest.class.getResourceAsStream("/" + name)) {
       return in.readAllBytes();
     }
   }
