@@ -52,7 +52,7 @@ An id has 12 bits from its host and a count, and 36 at random. Twelve in a row s
 | one of about 140,000 forgotten ids that are kept | of 2^48 | 0.5% |
 | any other | | harmless |
 
-The ledger sees each when the host lists another name under the id. The first two can still give a wrong detection before that, as they always could.
+The ledger first saw one only when a host listed another name under the id. [Shippers now claim each id](bugs/id-drawn-twice.md).
 
 ## Figures
 

@@ -359,6 +359,7 @@ their file names.
 - [A host's loss of power undid a final verdict](host-power-loss-undoes-final-verdict.md)
 - [A host with no registered shipper can hide a history](host-with-no-shipper.md)
 - [In a run, a response's request was not the program's](http-response-request-differs.md)
+- [Two processes with one id gave a false alarm, mostly with no gap](id-drawn-twice.md)
 - [An idle run with a short retention keeps other idle runs' watches waiting](idle-retention-keeps-memory.md)
 - [A hundred idle runs left the next run unchecked](idle-runs-starve-other-teams.md)
 - [Thousands of idle watches keep a checker busy for ever](idle-watches-keep-a-checker-busy.md)

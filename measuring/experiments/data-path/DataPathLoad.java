@@ -158,7 +158,7 @@ public final class DataPathLoad {
         StoreServer.start(
             new StoreConfig("n" + index, root.resolve("store-" + index), stores.get(index), credential(root)),
             listener,
-            request -> CompletableFuture.completedFuture(null));
+            request -> CompletableFuture.completedFuture(List.of()));
     var members = IntStream.range(0, stores.size()).mapToObj(i -> new ClusterView.Member("n" + i, stores.get(i)));
     var run = new ClusterView.Run(RUN, ClusterView.RunState.RUNNING, List.of());
     store.mirror(RUN, index < 2);

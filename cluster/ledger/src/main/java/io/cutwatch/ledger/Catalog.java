@@ -227,6 +227,11 @@ final class Catalog {
     }
   }
 
+  /** Returns the run, if its facts have changed. */
+  List<String> claim(Command.ClaimIds claim) {
+    return run(claim.run()).claim(claim.claims()) ? List.of(claim.run()) : List.of();
+  }
+
   void list(Command.ListHistories list) {
     RunRecord run = run(list.run());
     run.list(list);

@@ -19,6 +19,7 @@ import io.cutwatch.model.WatchSpec;
 import io.cutwatch.wire.DetectionCodec;
 import io.cutwatch.wire.HistoryLength;
 import io.cutwatch.wire.HostId;
+import io.cutwatch.wire.IdClaim;
 import io.cutwatch.wire.Message;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -44,6 +45,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Command.RegisterHost.class),
   @JsonSubTypes.Type(Command.RetireHost.class),
   @JsonSubTypes.Type(Command.ForgetHost.class),
+  @JsonSubTypes.Type(Command.ClaimIds.class),
   @JsonSubTypes.Type(Command.ListHistories.class),
   @JsonSubTypes.Type(Command.DoubtList.class),
   @JsonSubTypes.Type(Command.ReportClock.class),
@@ -499,6 +501,9 @@ public sealed interface Command {
 
   /** Begins a pause, unless the run has one. Null ends it. */
   record SetPause(String run, @Nullable Pause pause) implements OfRetention {}
+
+  /** As {@code HostRequest.ClaimIds}. */
+  record ClaimIds(String run, List<IdClaim> claims) implements Repeatable {}
 
   /** As {@code HostRequest.Discarded}. */
   @SuppressWarnings("ArrayRecordComponent") // Never compared.

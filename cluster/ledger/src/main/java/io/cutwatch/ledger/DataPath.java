@@ -46,6 +46,8 @@ public final class DataPath {
           r.unchecked(),
           HistoryLength.pack(r.lengths()),
           r.complete());
+    } else if (request instanceof HostRequest.ClaimIds r) {
+      return new Command.ClaimIds(r.run(), r.claims());
     } else if (request instanceof HostRequest.Discarded r) {
       return new Command.Discarded(r.run(), HistoryLength.pack(r.lengths()));
     } else if (request instanceof HostRequest.DoubtList r) {
@@ -54,6 +56,13 @@ public final class DataPath {
     }
     var loss = (HostRequest.ReportLoss) request;
     return new Command.Lose(loss.run(), loss.loss());
+  }
+
+  /** What the reply to a request tells, by a ledger that has committed it. */
+  public static List<Long> takenIds(HostRequest request, LedgerView ledger) {
+    return request instanceof HostRequest.ClaimIds r
+        ? ledger.takenIds(r.run(), r.claims())
+        : List.of();
   }
 
   /** Every member as stores and shippers see it. */

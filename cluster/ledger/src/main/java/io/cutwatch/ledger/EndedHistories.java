@@ -1,7 +1,5 @@
 package io.cutwatch.ledger;
 
-import static java.util.Objects.requireNonNull;
-
 import io.cutwatch.model.RunFacts.Listed;
 import io.cutwatch.wire.Clearance;
 import io.cutwatch.wire.HistoryLength;
@@ -80,12 +78,12 @@ final class EndedHistories {
   }
 
   /** Returns the histories that the trim to this base forgets. */
-  List<Long> trimmedTo(long base, Map<Long, Listed> listed) {
+  List<Long> trimmedTo(long base, RunIds ids) {
     if (leaving.isEmpty() || leaving.firstKey() > base) {
       return List.of();
     }
     List<Long> gone = leaving.pollFirstEntry().getValue();
-    forgotten = forgotten.and(gone.stream().map(id -> requireNonNull(listed.get(id))).toList());
+    forgotten = forgotten.and(gone, ids::fingerprintOf);
     clearance = new Clearance(clearance.round(), Map.of());
     gone.forEach(hosts::remove);
     gone.forEach(discarded::remove);

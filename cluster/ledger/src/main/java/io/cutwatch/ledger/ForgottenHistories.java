@@ -1,48 +1,51 @@
 package io.cutwatch.ledger;
 
 import io.cutwatch.model.ForgottenIds;
-import io.cutwatch.model.RunFacts.Listed;
+import io.cutwatch.wire.IdClaim;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongUnaryOperator;
 
 /**
  * The latest histories that a run has forgotten. The fields are a stored format.
  *
- * @param batches oldest first. A word is an id, and then a few bits of its process's name
+ * @param batches oldest first
  * @param expired how many earlier batches there were
  */
-public record ForgottenHistories(List<long[]> batches, long expired) {
+public record ForgottenHistories(List<Batch> batches, long expired) {
   static final ForgottenHistories NONE = new ForgottenHistories(List.of(), 0);
 
-  private static final int NAME_BITS = 15;
+  /** Sorted ids, and the {@link IdClaim#fingerprint} of each. */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  public record Batch(long[] ids, long[] fingerprints) {}
 
-  ForgottenHistories and(List<Listed> batch) {
-    List<long[]> all = new ArrayList<>(batches);
-    all.add(batch.stream().mapToLong(ForgottenHistories::wordOf).sorted().toArray());
-    int old = ForgottenIds.expired(all, words -> words.length);
+  ForgottenHistories and(List<Long> histories, LongUnaryOperator fingerprints) {
+    long[] ids = histories.stream().mapToLong(Long::longValue).sorted().toArray();
+    List<Batch> all = new ArrayList<>(batches);
+    all.add(new Batch(ids, Arrays.stream(ids).map(fingerprints).toArray()));
+    int old = ForgottenIds.expired(all, batch -> batch.ids.length);
     return new ForgottenHistories(List.copyOf(all.subList(old, all.size())), expired + old);
   }
 
-  private static long wordOf(Listed history) {
-    return history.history() << NAME_BITS | (history.process().hashCode() & ((1 << NAME_BITS) - 1));
-  }
-
   public boolean has(long history) {
-    for (long[] batch : batches) {
-      int found = Arrays.binarySearch(batch, history << NAME_BITS);
-      int next = found >= 0 ? found : -1 - found;
-      if (next < batch.length && batch[next] >>> NAME_BITS == history) {
+    for (Batch batch : batches) {
+      if (Arrays.binarySearch(batch.ids, history) >= 0) {
         return true;
       }
     }
     return false;
   }
 
-  /** Whether it has the id of one of these, but is of another process. */
-  boolean collidesWith(Listed history) {
-    return has(history.history())
-        && batches.stream().allMatch(batch -> Arrays.binarySearch(batch, wordOf(history)) < 0);
+  /** Whether it is a late repeat of the claim of one of these. */
+  boolean hasMade(IdClaim claim) {
+    for (Batch batch : batches) {
+      int at = Arrays.binarySearch(batch.ids, claim.history());
+      if (at >= 0 && batch.fingerprints[at] == claim.fingerprint()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** How many batches there have ever been. */

@@ -7,6 +7,7 @@ import io.cutwatch.model.WatchSpec;
 import io.cutwatch.wire.Clearance;
 import io.cutwatch.wire.HistoryLength;
 import io.cutwatch.wire.HostId;
+import io.cutwatch.wire.IdClaim;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -93,7 +94,7 @@ public final class LedgerState implements LedgerView {
         watch = run == null ? null : run.findWatch(found.watchId());
       }
       try {
-        if (run != null && watch != null && !found.predates(run.clocksVersion)) {
+        if (run != null && watch != null && run.takes(found)) {
           parts.add(new DetectionTable.Part(run, watch, found));
         }
       } catch (RuntimeException e) {
@@ -205,7 +206,8 @@ public final class LedgerState implements LedgerView {
       catalog.report(report);
     } else if (command instanceof Command.Verified word) {
       catalog.handover.verified(word);
-
+    } else if (command instanceof Command.ClaimIds claim) {
+      catalog.claim(claim).forEach(run -> news.add(listener -> listener.runChanged(run)));
     } else if (command instanceof Command.OfRetention change) {
       catalog.run(change.run()).changeRetention(change, bases);
       if (RetentionRecord.isNews(change)) {
@@ -570,6 +572,12 @@ public final class LedgerState implements LedgerView {
   }
 
   @Override
+  public synchronized List<Long> takenIds(String run, List<IdClaim> claims) {
+    RunRecord record = shown().runs.get(run);
+    return record == null ? List.of() : record.takenIds(claims);
+  }
+
+  @Override
   public synchronized boolean isLost(String run, long history) {
     RunRecord record = shown().runs.get(run);
     return record != null && record.isLost(history);
@@ -633,7 +641,7 @@ public final class LedgerState implements LedgerView {
       RunRecord record = shown().runs.get(run);
       if (record == null) {
         return shown().deletedRuns.contains(run);
-      } else if (record.isGone(watchId)) {
+      } else if (record.isGone(watchId) || record.ids.haveCollided()) {
         return true;
       }
       runId = record.id;

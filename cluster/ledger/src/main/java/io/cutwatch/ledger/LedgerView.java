@@ -7,6 +7,7 @@ import io.cutwatch.model.WatchSpec;
 import io.cutwatch.wire.Clearance;
 import io.cutwatch.wire.HistoryLength;
 import io.cutwatch.wire.HostId;
+import io.cutwatch.wire.IdClaim;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -151,7 +152,10 @@ public interface LedgerView {
   /** The watch's detections in the order of their commits, leaving out the first {@code skip}. */
   List<RecordedDetection> detections(String run, String watch, long skip, int limit);
 
-  /** Whether a detection of this instance would be dropped: it has one, or the watch is gone. */
+  /**
+   * Whether a detection of this instance would be dropped: it has one, the watch is gone, or two
+   * histories of the run have one id.
+   */
   boolean isSettled(String run, long watchId, String instance);
 
   /** The instance's detection under this arming. */
@@ -192,4 +196,7 @@ public interface LedgerView {
   Map<Long, Long> discardedHistories(String run);
 
   ForgottenHistories forgotten(String run);
+
+  /** The ids of these committed claims under which their histories may ship nothing. */
+  List<Long> takenIds(String run, List<IdClaim> claims);
 }

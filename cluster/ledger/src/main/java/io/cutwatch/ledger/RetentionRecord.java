@@ -99,7 +99,7 @@ final class RetentionRecord {
           number > 0 && bases.stream().anyMatch(base -> base.number() == number),
           "there is no such base");
       drop(bases.stream().filter(base -> base.number() < number).toList(), run.id, table);
-      run.forget(ended.trimmedTo(number, run.listed()));
+      run.forget(ended.trimmedTo(number, run.ids));
     }
   }
 

@@ -9,6 +9,7 @@ import io.cutwatch.model.Clocks;
 import io.cutwatch.model.Conclusion;
 import io.cutwatch.model.DelayBudget;
 import io.cutwatch.model.Gap;
+import io.cutwatch.model.HistoryIds;
 import io.cutwatch.model.Projects;
 import io.cutwatch.model.RollCall;
 import io.cutwatch.model.RunEnding;
@@ -19,6 +20,7 @@ import io.cutwatch.model.Spread;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.wire.HistoryLength;
 import io.cutwatch.wire.HostId;
+import io.cutwatch.wire.IdClaim;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -61,6 +63,7 @@ final class RunRecord {
 
   final Map<String, WatchRecord> watches = new LinkedHashMap<>();
   final RunLengths lengths = new RunLengths();
+  final RunIds ids = new RunIds();
 
   private final long startedMicros;
   private final boolean onlyNamedHosts;
@@ -273,7 +276,7 @@ final class RunRecord {
     }
     watch.arming(watchId).requireName(part.watch());
     // "Never held" is the one answer that must not rest on a checker's word alone.
-    boolean whole = roster != null && facts().unconfirmedHosts().isEmpty();
+    boolean whole = roster != null && facts().unconfirmedHosts().isEmpty() && !ids.haveCollided();
     if (whole || !part.gaps().isEmpty()) {
       WatchRecord arming = watch.arming(watchId);
       if (!command.ofVersion8() || !arming.hasEndedUnknownTo(part)) {
@@ -336,6 +339,7 @@ final class RunRecord {
     if (!histories.isEmpty()) {
       histories.forEach(listed::remove);
       lengths.forget(histories);
+      ids.forget(histories);
       factsChanged();
     }
   }
@@ -346,15 +350,43 @@ final class RunRecord {
     }
   }
 
-  /** Without the forgotten histories. Among millions, a process may draw another's id. */
-  private List<Listed> remembered(List<Listed> histories, ForgottenHistories forgotten) {
-    histories.stream()
-        .filter(
-            each ->
-                forgotten.collidesWith(each)
-                    || !listed.getOrDefault(each.history(), each).process().equals(each.process()))
-        .forEach(each -> lose(new Loss(null, each.process(), "it drew another process's id")));
-    return histories.stream().filter(each -> !forgotten.has(each.history())).toList();
+  /** Returns whether the run's facts have changed. */
+  boolean claim(List<IdClaim> claims) {
+    long before = factsVersion;
+    for (IdClaim claim : claims) {
+      long history = claim.history();
+      if (retention != null && isForgotten(history)) {
+        if (!retention.ended.forgotten().hasMade(claim)) {
+          collide(claim);
+        }
+      } else if (isListedAsAnothers(claim) || !ids.take(claim)) {
+        collide(claim);
+        // Or the checkers would wait for the records to which the second one's stamps refer.
+        lose(new Loss(history, claim.process(), Gap.OF_A_COLLISION));
+      }
+    }
+    return factsVersion != before;
+  }
+
+  List<Long> takenIds(List<IdClaim> claims) {
+    return claims.stream().filter(this::refuses).map(IdClaim::history).toList();
+  }
+
+  private boolean refuses(IdClaim claim) {
+    return isForgotten(claim.history()) || (ids.hasCollided(claim.history()) && !ids.grants(claim));
+  }
+
+  /** One that was archived before there were claims is known only by its name. */
+  private boolean isListedAsAnothers(IdClaim claim) {
+    Listed known = listed.get(claim.history());
+    return known != null && !known.process().equals(claim.process());
+  }
+
+  private void collide(IdClaim claim) {
+    ids.collide(claim.history());
+    String id = HistoryIds.format(claim.history());
+    loseUnlisted(
+        "%s, %s. The second is \"%s\"".formatted(Gap.OF_A_COLLISION, id, claim.process()), null);
   }
 
   Map<Long, Listed> listed() {
@@ -365,9 +397,11 @@ final class RunRecord {
     if (list.complete() && finishedMicros == null) {
       throw new BadInputException("run \"" + name + "\" is not finished");
     }
-    List<Listed> histories = list.histories();
+    List<Listed> histories =
+        list.histories().stream()
+            .filter(each -> !isForgotten(each.history()) && !ids.hasCollided(each.history()))
+            .toList();
     if (retention != null) {
-      histories = remembered(histories, retention.ended.forgotten());
       retention.ended.listedBy(list.host(), histories);
     }
     lengths.listed(list, histories, this);
@@ -553,6 +587,10 @@ final class RunRecord {
       rollCall = roll == null ? RollCall.NOT_CALLED : roll.toRollCall(awaitedHosts());
     }
     return rollCall;
+  }
+
+  boolean takes(Command.RecordDetections found) {
+    return !found.predates(clocksVersion) && !ids.haveCollided();
   }
 
   void countDetections(int added, int largestBytes) {

@@ -3,10 +3,12 @@ package io.cutwatch.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.model.ForgottenIds;
+import io.cutwatch.model.Gap;
 import io.cutwatch.model.RunFacts.Listed;
 import io.cutwatch.model.RunFacts.Loss;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.wire.HistoryLength;
+import io.cutwatch.wire.IdClaim;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -14,6 +16,8 @@ import java.util.UUID;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** How an ended history leaves the ledger, and what becomes of word of it afterwards. */
 class ForgettingRulesTest {
@@ -29,6 +33,7 @@ class ForgettingRulesTest {
     List<WatchSpec> watches = List.of(new WatchSpec("w", "x@a", null));
     apply(new Command.StartRun(RUN, null, List.of(), watches, 1, false, 60_000L));
     apply(new Command.PutMember(new Member("node:1", "")));
+    claim("job", 1);
     list("job");
   }
 
@@ -55,6 +60,7 @@ class ForgettingRulesTest {
 
     apply(new Command.Trim(RUN, 1));
     ledger.restore(ledger.saveCatalog(), () -> {});
+    claim("job", 1);
     list("job");
     apply(new Command.RecordLengths("node:1", Map.of(RUN, HistoryLength.pack(WHOLE)), null));
 
@@ -64,27 +70,48 @@ class ForgettingRulesTest {
     assertThat(ledger.run(RUN).facts().losses()).isEmpty();
   }
 
-  @Test
-  void aProcessThatDrawsAForgottenIdIsALoss() {
+  @ParameterizedTest
+  @ValueSource(strings = {"job", "unlucky"})
+  void aProcessThatDrawsAForgottenIdIsRefusedAndNamedInALoss(String process) {
     apply(new Command.Discarded(RUN, HistoryLength.pack(WHOLE)));
     makeBase();
     apply(new Command.Trim(RUN, 1));
-    list("unlucky");
 
-    assertThat(ledger.run(RUN).facts().losses()).map(Loss::process).containsExactly("unlucky");
+    assertThat(claim(process, 2)).containsExactly(JOB);
+    assertThat(causesOfLosses())
+        .singleElement()
+        .asString()
+        .matches(Gap.OF_A_COLLISION + ".*" + process + "\"");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"job", "unlucky"})
+  void aProcessThatDrawsAnIdInUseIsRefusedAndNamedInALoss(String process) {
+    assertThat(claim(process, 2)).containsExactly(JOB);
+    ledger.restore(ledger.saveCatalog(), () -> {});
+
+    assertThat(causesOfLosses())
+        .first()
+        .asString()
+        .matches(Gap.OF_A_COLLISION + ".*" + process + "\"");
+    assertThat(ledger.isSettled(RUN, 1, "")).as("no detection is taken").isTrue();
+    assertThat(claim("job", 1)).isEmpty();
   }
 
   @Test
-  void aProcessThatDrawsAnIdInUseIsALoss() {
-    list("unlucky");
+  void aHistoryThatWasListedWithNoClaimKeepsItsIdFromAnotherProcess() {
+    List<Listed> old = List.of(new Listed(JOB + 1, "old", 90, 0));
+    apply(new Command.ListHistories(RUN, "host", 1, old, false, List.of()));
+    List<IdClaim> claims = List.of(new IdClaim(JOB + 1, "unlucky", 2));
+    apply(new Command.ClaimIds(RUN, claims));
 
-    assertThat(ledger.run(RUN).facts().losses()).map(Loss::process).containsExactly("unlucky");
+    assertThat(ledger.takenIds(RUN, claims)).containsExactly(JOB + 1);
   }
 
   @Test
   void aStoreIsOutrunOnceTheIdsOfABatchThatItMayHaveAreDropped() {
-    ForgottenHistories two = ForgottenHistories.NONE.and(batch(0)).and(batch(1));
-    ForgottenHistories three = two.and(batch(2));
+    ForgottenHistories two = ForgottenHistories.NONE.and(batch(0), id -> 0).and(batch(1), id -> 0);
+    ForgottenHistories three = two.and(batch(2), id -> 0);
 
     assertThat(two.haveOutrun(0)).isFalse();
     assertThat(three.has(0)).isFalse();
@@ -93,10 +120,21 @@ class ForgettingRulesTest {
     assertThat(three.haveOutrun(2)).isFalse();
   }
 
-  private static List<Listed> batch(long number) {
+  private static List<Long> batch(long number) {
     return LongStream.range(number * ForgottenIds.KEPT / 2, (number + 1) * ForgottenIds.KEPT / 2)
-        .mapToObj(id -> new Listed(id, "job", 1, 0))
+        .boxed()
         .toList();
+  }
+
+  /** Returns the ids that are refused. */
+  private List<Long> claim(String process, long fingerprint) {
+    List<IdClaim> claims = List.of(new IdClaim(JOB, process, fingerprint));
+    apply(new Command.ClaimIds(RUN, claims));
+    return ledger.takenIds(RUN, claims);
+  }
+
+  private List<String> causesOfLosses() {
+    return ledger.run(RUN).facts().losses().stream().map(Loss::cause).toList();
   }
 
   private void list(String process) {

@@ -381,6 +381,15 @@ public final class Dispatcher {
     }
   }
 
+  /** What has had to wait need not wait for the next tick too. */
+  void shipSoon() {
+    if (hasShipped) {
+      hasShipped = false;
+      timetable.roundSoon();
+      wake.run();
+    }
+  }
+
   void routeSoon() {
     routed = false;
     timetable.roundSoon();

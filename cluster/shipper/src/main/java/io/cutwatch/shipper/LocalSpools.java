@@ -11,12 +11,15 @@ import io.cutwatch.probe.spool.SpoolReader;
 import io.cutwatch.probe.spool.SpoolRun;
 import io.cutwatch.probe.spool.SpoolScan;
 import io.cutwatch.probe.spool.UnshippedMarks;
+import io.cutwatch.wire.IdClaim;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -157,6 +160,8 @@ final class LocalSpools implements Spools {
     private final DirectoryWatch watch;
     private final DeliveredFile delivered;
     private final Map<Long, SpoolEntry> entries = new HashMap<>();
+    private final Set<SpoolEntry> twins = new HashSet<>();
+    private final List<IdClaim> newTwins = new ArrayList<>();
     private List<Long> ids = List.of();
 
     LocalRun(SpoolRun run) {
@@ -236,14 +241,33 @@ final class LocalSpools implements Spools {
       if (fresh || watch.isDue(ids.size())) {
         List<SpoolEntry> found = run.histories();
         entries.keySet().retainAll(found.stream().map(SpoolEntry::id).collect(Collectors.toSet()));
-        // An open history has its entry already, and two of each would add up.
-        found.forEach(
-            entry -> entries.merge(entry.id(), entry, (had, now) -> had.equals(now) ? had : now));
+        for (SpoolEntry entry : found) {
+          SpoolEntry first = entries.putIfAbsent(entry.id(), entry);
+          if (first != null && !first.equals(entry)) {
+            noteTwin(entry);
+          }
+        }
         ids = List.copyOf(entries.keySet());
       } else if (ids.size() != entries.size()) {
         ids = List.copyOf(entries.keySet());
       }
       return ids;
+    }
+
+    private void noteTwin(SpoolEntry entry) throws IOException {
+      if (!twins.contains(entry)) {
+        try (SpoolReader reader = entry.openFrugally()) {
+          newTwins.add(new IdClaim(entry.id(), reader.process(), reader.fingerprint()));
+        }
+        twins.add(entry);
+      }
+    }
+
+    @Override
+    public List<IdClaim> takeTwins() {
+      List<IdClaim> taken = List.copyOf(newTwins);
+      newTwins.clear();
+      return taken;
     }
 
     @Override
@@ -332,6 +356,11 @@ final class LocalSpools implements Spools {
     @Override
     public String process() {
       return reader.process();
+    }
+
+    @Override
+    public long fingerprint() {
+      return reader.fingerprint();
     }
 
     @Override

@@ -7,6 +7,7 @@ import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.List;
 import java.util.Queue;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +31,7 @@ final class Requests {
     }
   }
 
-  private record Entry(HostRequest request, Consumer<StoreLink> onCommit) {}
+  private record Entry(HostRequest request, BiConsumer<StoreLink, Message.Reply> onCommit) {}
 
   private static final int MAX_DOUBLINGS = 2;
   private static final long RETRY_MILLIS = 100;
@@ -63,7 +64,12 @@ final class Requests {
 
   /** {@code onCommit} is given the store that answered. */
   void ask(HostRequest request, Consumer<StoreLink> onCommit) {
-    queue.add(new Entry(request, onCommit));
+    queue.add(new Entry(request, (store, reply) -> onCommit.accept(store)));
+  }
+
+  /** {@code onCommit} is given the ids that other histories have. */
+  void claim(HostRequest.ClaimIds request, Consumer<List<Long>> onCommit) {
+    queue.add(new Entry(request, (store, reply) -> onCommit.accept(reply.takenIds())));
   }
 
   /** How many requests are known to have been committed. */
@@ -114,7 +120,9 @@ final class Requests {
   /** Such a request turns from a silent store as soon as pages would. */
   private boolean holdsUpPages() {
     HostRequest request = queue.element().request();
-    return request instanceof HostRequest.Register || request instanceof HostRequest.ReportClock;
+    return request instanceof HostRequest.Register
+        || request instanceof HostRequest.ReportClock
+        || request instanceof HostRequest.ClaimIds;
   }
 
   void replied(Message.Reply reply, StoreLink from) {
@@ -124,7 +132,7 @@ final class Requests {
     if (reply.problem().isEmpty()) {
       advance();
       answered++;
-      queue.remove().onCommit().accept(from);
+      queue.remove().onCommit().accept(from, reply);
     } else if (from == asked) {
       warnings.warn(
           "The ledger has not taken a request, which will be repeated: " + reply.problem());

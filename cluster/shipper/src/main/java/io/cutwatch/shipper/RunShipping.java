@@ -5,6 +5,7 @@ import io.cutwatch.model.RunFacts;
 import io.cutwatch.wire.Clearance;
 import io.cutwatch.wire.ClusterView;
 import io.cutwatch.wire.HostRequest;
+import io.cutwatch.wire.IdClaim;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
@@ -45,6 +46,7 @@ final class RunShipping {
   private final Discarder discarder;
   private final SpoolClocks clocks;
   private final Map<Long, Shipment> shipments = new LinkedHashMap<>();
+  private final List<Shipment> unclaimed = new ArrayList<>();
   private final Set<Long> reportedLost = new HashSet<>();
   private @Nullable List<Long> opened;
   private @Nullable Map<Shipment, Long> lengthsAtFinish;
@@ -134,6 +136,14 @@ final class RunShipping {
       return;
     }
     List<Long> ids = spools.histories(fresh);
+    try {
+      openNew(ids);
+    } finally {
+      claimIds();
+    }
+  }
+
+  private void openNew(List<Long> ids) throws IOException {
     if (ids.equals(opened)) {
       opened = ids;
       return;
@@ -176,6 +186,7 @@ final class RunShipping {
       shipment.wasDeliveredAt(end);
     }
     shipments.put(id, shipment);
+    unclaimed.add(shipment);
     allowances.opened(shipment);
     openedAtMillis = dispatcher.clock.millis();
     if (!shipment.isOfEarlierBoot()) {
@@ -190,6 +201,32 @@ final class RunShipping {
           dispatcher.views.run(name), reportLoss(shipment, REBOOT), spool.openedMicros());
     }
     return shipment;
+  }
+
+  /** The claims come before any list that has their histories. */
+  private void claimIds() {
+    while (!unclaimed.isEmpty()) {
+      List<Shipment> next =
+          unclaimed.subList(0, Math.min(unclaimed.size(), MAX_HISTORIES_PER_REQUEST));
+      List<Shipment> part = List.copyOf(next);
+      next.clear();
+      dispatcher.requests.claim(
+          new HostRequest.ClaimIds(name, part.stream().map(Shipment::claim).toList()),
+          taken -> part.forEach(each -> claimed(each, !taken.contains(each.id))));
+    }
+    for (IdClaim twin : spools.takeTwins()) {
+      dispatcher.requests.add(new HostRequest.ClaimIds(name, List.of(twin)));
+    }
+  }
+
+  private void claimed(Shipment shipment, boolean ownsId) {
+    if (ownsId) {
+      shipment.ownsId = true;
+      dispatcher.shipSoon();
+    } else if (shipment.equals(shipments.get(shipment.id)) && shipment.isShippable()) {
+      dispatcher.streams.remove(shipment);
+      shipment.giveUp();
+    }
   }
 
   private Map<Long, Long> delivered() throws IOException {

@@ -3,6 +3,7 @@ package io.cutwatch.shipper;
 import io.cutwatch.model.RunFacts;
 import io.cutwatch.probe.spool.DamagedBacklogException;
 import io.cutwatch.probe.spool.SpoolReader.State;
+import io.cutwatch.wire.IdClaim;
 import io.cutwatch.wire.PageBuilder;
 import java.io.EOFException;
 import java.io.IOException;
@@ -25,6 +26,9 @@ final class Shipment {
 
   /** No later byte is shipped for now. */
   long limit = Long.MAX_VALUE;
+
+  /** The ledger has said that no other history has its id. Until then no byte is shipped. */
+  boolean ownsId;
 
   /** The length that the ledger has been asked to list as delivered, or -1. */
   long listedLength = -1;
@@ -198,7 +202,7 @@ final class Shipment {
 
   /** As far as it may be shipped. */
   long unpaged() {
-    return Math.min(length, limit) - paged;
+    return ownsId ? Math.min(length, limit) - paged : 0;
   }
 
   /** Frees the bytes that are confirmed. */
@@ -268,6 +272,10 @@ final class Shipment {
   /** Whether a process is just now opening or closing it, or exiting. */
   boolean isChanging() {
     return state == State.CHANGING;
+  }
+
+  IdClaim claim() {
+    return new IdClaim(id, spool.process(), spool.fingerprint());
   }
 
   RunFacts.Listed listing() {

@@ -3,6 +3,7 @@ package io.cutwatch.shipper;
 import io.cutwatch.history.Provenance;
 import io.cutwatch.probe.spool.SpoolReader;
 import io.cutwatch.probe.spool.SpoolScan;
+import io.cutwatch.wire.IdClaim;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -132,6 +133,14 @@ public interface Spools {
     /** The ids of its histories, with {@code fresh} as in {@link #runNames}. */
     List<Long> histories(boolean fresh) throws IOException;
 
+    /**
+     * The claims of the spools that {@link #histories} has passed over since the last call, since
+     * another here has their id.
+     */
+    default List<IdClaim> takeTwins() {
+      return List.of();
+    }
+
     /** The lengths by id of those that {@link History#archive} has taken. */
     default Map<Long, Long> archived() throws IOException {
       return Map.of();
@@ -202,6 +211,11 @@ public interface Spools {
   /** One history's spool. The methods are those of {@link SpoolReader}. */
   interface History {
     String process();
+
+    /** As {@link IdClaim#fingerprint}. The default is for a trace, whose ids are not random. */
+    default long fingerprint() {
+      return process().hashCode();
+    }
 
     /** Null if it is not known, or was in an earlier boot. */
     default @Nullable Creation creation() {

@@ -93,12 +93,21 @@ class DispatcherTest implements Clock {
     startWithNoMajority(histories);
     ticks(1);
     confirmView();
+    grantIds(List.of());
+  }
+
+  private void grantIds(List<Long> taken) {
+    shipper.tick();
+    links.values().stream()
+        .filter(link -> link.requests.stream().anyMatch(HostRequest.ClaimIds.class::isInstance))
+        .forEach(link -> link.handler.received(new Message.Reply(link.lastRequestId, "", taken)));
   }
 
   private void confirmView() {
     links.values().stream()
         .filter(link -> link.requests.contains(new HostRequest.ConfirmView()))
-        .forEach(link -> link.handler.received(new Message.Reply(link.lastRequestId, "")));
+        .forEach(
+            link -> link.handler.received(new Message.Reply(link.lastRequestId, "", List.of())));
   }
 
   private void startWithNoMajority(List<RecordedHistory> histories) {
@@ -349,8 +358,29 @@ class DispatcherTest implements Clock {
     assertThat(links.values()).allMatch(link -> link.frames.isEmpty());
 
     confirmView();
+    grantIds(List.of());
     ticks(16);
     assertThat(links.values()).noneMatch(link -> link.frames.isEmpty());
+  }
+
+  @Test
+  void noByteOfAHistoryIsShippedUnlessTheLedgerGrantsItsId() {
+    startWithNoMajority(
+        List.of(
+            new RecordedHistory(4, "p", new byte[100]),
+            new RecordedHistory(8, "q", new byte[100])));
+    ticks(1);
+    confirmView();
+    ticks(16);
+    assertThat(links.values()).allMatch(link -> link.frames.isEmpty());
+
+    grantIds(List.of(8L));
+    shipper.tick();
+    List<Long> shipped = new ArrayList<>();
+    for (var piece = new PageCursor(to("a").last().pages().get(0)); piece.next(); ) {
+      shipped.add(piece.history());
+    }
+    assertThat(shipped).containsExactly(4L);
   }
 
   @Test

@@ -111,7 +111,7 @@ final class TestCluster implements AutoCloseable {
         this::take);
   }
 
-  private synchronized CompletableFuture<?> take(HostRequest request) {
+  private synchronized CompletableFuture<List<Long>> take(HostRequest request) {
     if (request instanceof HostRequest.Register register) {
       hosts = List.of(register.host());
       publish();
@@ -119,7 +119,7 @@ final class TestCluster implements AutoCloseable {
     if (!(request instanceof HostRequest.ConfirmView)) {
       requests.add(request);
     }
-    return CompletableFuture.completedFuture(null);
+    return CompletableFuture.completedFuture(List.of());
   }
 
   /** As the ledger does once the host has listed a history that it has yet to ship. */

@@ -113,15 +113,19 @@ final class ShipperSession implements Link.Handler {
     store
         .control
         .submit(request.request())
-        .whenComplete((result, failure) -> store.thread.execute(() -> reply(request, failure)));
+        .whenComplete(
+            (taken, failure) -> store.thread.execute(() -> reply(request, taken, failure)));
   }
 
-  private void reply(Message.Request request, @Nullable Throwable failure) {
+  private void reply(Message.Request request, List<Long> taken, @Nullable Throwable failure) {
     openRequests--;
     if (failure == null && request.request() instanceof HostRequest.ConfirmView) {
       send(store.shippers.viewFor(host, project));
     }
-    link.send(new Message.Reply(request.id(), failure == null ? "" : describe(failure)));
+    link.send(
+        failure == null
+            ? new Message.Reply(request.id(), "", taken)
+            : new Message.Reply(request.id(), describe(failure), List.of()));
   }
 
   private static String describe(Throwable failure) {

@@ -34,7 +34,8 @@ import org.junit.jupiter.api.io.TempDir;
 class StoreServerTest {
   private static final RuntimeException BUG = new IllegalStateException("a bug");
   private static final GrowthListener DEAF = (run, history, length, alive) -> {};
-  private static final HostControl WILLING = request -> CompletableFuture.completedFuture(null);
+  private static final HostControl WILLING =
+      request -> CompletableFuture.completedFuture(List.of());
 
   @TempDir Path directory;
 

@@ -62,6 +62,9 @@ public record Gap(
   /** Begins the reason of a gap of a watch that a node has given up. */
   public static final String UNCHECKED = "could not be checked: ";
 
+  /** Begins the reason of the gap of a run in which two histories have one id. */
+  public static final String OF_A_COLLISION = "two processes drew the same id";
+
   /** The reason for bytes that were confirmed, and that every store has lost since. */
   public static final String OF_VANISHED_HISTORY = "no node has a part of this history";
 

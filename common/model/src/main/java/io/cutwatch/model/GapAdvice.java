@@ -26,6 +26,10 @@ final class GapAdvice {
               "Upgrade every probe, and start a new run. Keys that are long or made of bytes are"
                   + " stored in another way since 0.4.0."
                   + FOR_GOOD),
+          rule(
+              Gap.OF_A_COLLISION + ".*",
+              "That is rare chance, so start a new run. This one reports no match from then on, and"
+                  + " one that it reported after the second process began may be false."),
           rule("run not finished", "When the application has ended, run `cutwatch finish RUN`."),
           rule(
               "roster not known",

@@ -29,6 +29,9 @@ public sealed interface HostRequest {
    */
   record Retire(HostId host, List<String> runs, boolean stays) implements HostRequest {}
 
+  /** No byte of these histories is shipped until the reply says which ids are taken already. */
+  record ClaimIds(String run, List<IdClaim> claims) implements OfRun {}
+
   /**
    * Adds to a run's listed histories; for one history, the greatest length counts.
    *

@@ -139,8 +139,12 @@ public sealed interface Message {
   /** A request for the ledger. */
   record Request(long id, HostRequest request) implements Message {}
 
-  /** Says why the ledger did not commit a request, or has no such text if it did. */
-  record Reply(long id, String problem) implements Message {}
+  /**
+   * Says why the ledger did not commit a request, or has no such text if it did.
+   *
+   * @param takenIds those of a {@link HostRequest.ClaimIds} that other histories have
+   */
+  record Reply(long id, String problem, List<Long> takenIds) implements Message {}
 
   /** A shipper's account of its spools, and why it cannot read some, or no text if it can. */
   record SpoolUse(

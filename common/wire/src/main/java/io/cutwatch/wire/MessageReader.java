@@ -106,6 +106,7 @@ public final class MessageReader {
                   in.text(), host(), in.list(this::listed), in.flag(), in.list(this::history)));
       case REPORT_LENGTHS -> new Message.Request(in.number(), reportOfLengths());
       case ANSWER_ROLL -> new Message.Request(in.number(), answerToRoll());
+      case CLAIM_IDS -> new Message.Request(in.number(), claimOfIds());
       case DISCARDED ->
           new Message.Request(
               in.number(), new HostRequest.Discarded(in.text(), HistoryLength.unpack(in.bytes())));
@@ -115,7 +116,7 @@ public final class MessageReader {
       case CLOCK_ANSWER -> ClockCodec.answer(in);
       case REPORT_CLOCK -> new Message.Request(in.number(), ClockCodec.report(in));
       case REFUSAL -> new Message.Refusal(in.text());
-      case REPLY -> new Message.Reply(in.number(), in.text());
+      case REPLY -> new Message.Reply(in.number(), in.text(), in.list(this::history));
       case SPOOL_USE ->
           new Message.SpoolUse(
               in.upTo(Integer.MAX_VALUE),
@@ -221,6 +222,11 @@ public final class MessageReader {
   private RunFacts.Loss loss() {
     return new RunFacts.Loss(
         in.flag() ? history() : null, in.text(), in.text(), in.flag() ? in.signed() : null);
+  }
+
+  private HostRequest claimOfIds() {
+    return new HostRequest.ClaimIds(
+        in.text(), in.list(() -> new IdClaim(history(), in.text(), in.signed())));
   }
 
   private long history() {

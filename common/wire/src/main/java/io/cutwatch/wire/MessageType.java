@@ -33,6 +33,7 @@ enum MessageType {
   ANSWER_ROLL(31),
   RELAYED(32),
   LULL(33),
+  CLAIM_IDS(38),
   DISCARDED(39),
   REFUSAL(43);
 

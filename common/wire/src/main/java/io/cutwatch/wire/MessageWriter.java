@@ -71,7 +71,7 @@ public final class MessageWriter {
     } else if (message instanceof Message.Refusal m) {
       type(MessageType.REFUSAL).text(m.cause());
     } else if (message instanceof Message.Reply m) {
-      type(MessageType.REPLY).number(m.id()).text(m.problem());
+      type(MessageType.REPLY).number(m.id()).text(m.problem()).list(m.takenIds(), out::number);
     } else {
       Message.SpoolUse m = (Message.SpoolUse) message;
       type(MessageType.SPOOL_USE).number(m.spools());
@@ -173,6 +173,9 @@ public final class MessageWriter {
       type(MessageType.ANSWER_ROLL).number(id).text(r.run());
       host(r.host()).number(r.call()).signed(r.throughMicros()).flag(r.unchecked());
       out.bytes(HistoryLength.pack(r.lengths())).flag(r.complete());
+    } else if (request instanceof HostRequest.ClaimIds r) {
+      type(MessageType.CLAIM_IDS).number(id).text(r.run());
+      out.list(r.claims(), c -> out.number(c.history()).text(c.process()).signed(c.fingerprint()));
     } else if (request instanceof HostRequest.Discarded r) {
       type(MessageType.DISCARDED).number(id).text(r.run()).bytes(HistoryLength.pack(r.lengths()));
     } else if (request instanceof HostRequest.ReportLengths r) {

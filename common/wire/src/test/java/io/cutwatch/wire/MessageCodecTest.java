@@ -120,7 +120,10 @@ class MessageCodecTest {
               4, new HostRequest.ReportLoss("a", new RunFacts.Loss(4L, "p", "why", 9L))),
           new Message.Request(
               5, new HostRequest.ReportLoss("a", new RunFacts.Loss(null, "p", "why"))),
-          new Message.Reply(5, "no majority"),
+          new Message.Reply(5, "no majority", List.of()),
+          new Message.Reply(6, "", List.of(2L, 7L)),
+          new Message.Request(
+              9, new HostRequest.ClaimIds("a", List.of(new IdClaim(2, "p", Long.MIN_VALUE)))),
           new Message.ClockQuestion("h", -7, null, List.of()),
           new Message.ClockQuestion(
               "h", -7, new ClockReading(5, -3, 9, ClockReading.NEVER), List.of("r")),

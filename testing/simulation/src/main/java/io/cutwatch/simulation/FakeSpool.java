@@ -4,6 +4,7 @@ import io.cutwatch.probe.spool.SpoolReader.State;
 import io.cutwatch.properties.Recording;
 import io.cutwatch.shipper.Spools;
 import io.cutwatch.wire.Clock;
+import java.util.Arrays;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
@@ -95,6 +96,11 @@ final class FakeSpool implements Spools.History {
   @Override
   public String process() {
     return history.name();
+  }
+
+  @Override
+  public long fingerprint() {
+    return Arrays.hashCode(history.bytes());
   }
 
   @Override

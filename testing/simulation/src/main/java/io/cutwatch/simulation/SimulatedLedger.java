@@ -208,17 +208,18 @@ final class SimulatedLedger {
 
   /** As {@link #commit}, but a command that gets no answer may still land, late and out of turn. */
   CompletableFuture<Void> submit(SimulatedNode from, Command command, Runnable change) {
-    if (world.faulty && world.random.nextInt(20) == 0 && isAboutLengths(command)) {
+    if (world.faulty && world.random.nextInt(20) == 0 && isAboutHistories(command)) {
       world.time.after(world.random.nextInt(MAX_LATE_MILLIS), () -> tryToApply(command));
       return CompletableFuture.failedFuture(new IllegalStateException("no answer in time"));
     }
     return commit(from, change);
   }
 
-  private static boolean isAboutLengths(Command command) {
+  private static boolean isAboutHistories(Command command) {
     return command instanceof Command.RecordLengths
         || command instanceof Command.ReportLengths
         || command instanceof Command.Verified
+        || command instanceof Command.ClaimIds
         || command instanceof Command.ListHistories;
   }
 

@@ -12,6 +12,7 @@ import io.cutwatch.wire.Address;
 import io.cutwatch.wire.HostRequest;
 import io.cutwatch.wire.Page;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -99,10 +100,12 @@ final class SimulatedNode {
     }
   }
 
-  private CompletableFuture<Void> pass(HostRequest request) {
-    return request instanceof HostRequest.OfRun
-        ? world.ledger.submit(this, DataPath.commandFor(request), () -> serve(request))
-        : world.ledger.commit(this, () -> serve(request));
+  private CompletableFuture<List<Long>> pass(HostRequest request) {
+    CompletableFuture<Void> committed =
+        request instanceof HostRequest.OfRun
+            ? world.ledger.submit(this, DataPath.commandFor(request), () -> serve(request))
+            : world.ledger.commit(this, () -> serve(request));
+    return committed.thenApply(done -> DataPath.takenIds(request, world.ledger.state()));
   }
 
   private void serve(HostRequest request) {

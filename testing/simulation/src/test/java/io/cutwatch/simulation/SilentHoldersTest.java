@@ -1,5 +1,6 @@
 package io.cutwatch.simulation;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.ledger.Command;
@@ -19,11 +20,13 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Holders of a history fall silent in the middle of a run. All times are simulated. */
 @Tag("slow")
 class SilentHoldersTest {
   private static final int WORLDS = 20;
+  private static final int REAL_WINDOW_BYTES = 8 << 20;
   private static final long FAULT_MILLIS = 2_000;
   private static final long END_MILLIS = 2_500;
   private static final long PATIENCE_MILLIS = 120_000;
@@ -51,11 +54,16 @@ class SilentHoldersTest {
             });
   }
 
-  @Test
-  void copiesOfDeadNodesReturnToThreeAndGoBackWhenTheNodesDo() {
-    worlds()
+  /** A shipper that is short of memory leaves the third copy to a repair, which must come first. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void copiesOfDeadNodesReturnToThreeAndGoBackWhenTheNodesDo(boolean shortOfMemory) {
+    worlds(shortOfMemory ? 0 : REAL_WINDOW_BYTES)
         .forEach(
             world -> {
+              if (shortOfMemory) {
+                await(world, 2_000, () -> hasThreeCopies(world));
+              }
               List<SimulatedNode> dead = victims(world).subList(0, 2);
               dead.forEach(SimulatedNode::losePower);
               List<SimulatedNode> living = allBut(world, dead);
@@ -114,8 +122,12 @@ class SilentHoldersTest {
             });
   }
 
-  /** Each has run until just before the fault, with the real sizes and patience. */
   private static Stream<World> worlds() {
+    return worlds(0);
+  }
+
+  /** Each has run until just before the fault, with the stores' real sizes and patience. */
+  private static Stream<World> worlds(int leastWindowBytes) {
     return LongStream.range(0, WORLDS)
         .parallel()
         .mapToObj(
@@ -131,6 +143,7 @@ class SilentHoldersTest {
                       real.mergeWidth(),
                       world.limits.surplusMillis());
               world.patience = AbsenceMarker.PATIENCE;
+              world.leastWindowBytes = leastWindowBytes;
               world.faulty = false;
               world.time.afterEachEvent(world.custody::check);
               world.ledger.memberNodes().forEach(SimulatedNode::start);
@@ -161,6 +174,20 @@ class SilentHoldersTest {
 
   private static long absent(World world) {
     return world.ledger.members().stream().filter(ClusterView.Member::absent).count();
+  }
+
+  private static boolean hasThreeCopies(World world) {
+    return world.spools.values().stream()
+        .allMatch(
+            spool ->
+                world.ledger.holdersOf(spool.history.id()).stream()
+                    .allMatch(
+                        node ->
+                            world.promises.serves(
+                                requireNonNull(node.store()),
+                                spool,
+                                world.promises.start(spool),
+                                world.promises.confirmed(spool))));
   }
 
   private static boolean isAllReleased(World world) {

@@ -3,6 +3,7 @@ package io.cutwatch.probe.spool;
 import static io.cutwatch.probe.spool.SpoolFile.BLOCK_BYTES;
 
 import io.cutwatch.probe.StampKind;
+import io.cutwatch.probe.internal.Hash;
 import io.cutwatch.probe.internal.WallClock;
 import io.cutwatch.probe.internal.Warnings;
 import io.cutwatch.probe.spool.ExitDetector.Finding;
@@ -108,6 +109,11 @@ public final class SpoolReader implements AutoCloseable {
   /** When the spool was created, by the wall clock. */
   public long openedMillis() {
     return file.openedMillis();
+  }
+
+  /** Tells it from another history that drew the same id. It never changes. */
+  public long fingerprint() {
+    return Hash.of(0, file.openedMillis() + " " + file.bootStartMillis() + " " + process());
   }
 
   /** The wall clock less the monotonic one at that time. It is 0 if unknown, or of another boot. */

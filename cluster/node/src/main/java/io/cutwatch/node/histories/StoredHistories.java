@@ -153,8 +153,12 @@ public final class StoredHistories implements TrimmableHistories, LedgerListener
         source.hosts());
   }
 
+  private CompletableFuture<List<Long>> submit(HostRequest request) {
+    return commit(request).thenApply(done -> DataPath.takenIds(request, ledger.view()));
+  }
+
   /** The shipper repeats its request, so one that cannot commit must not stay open for ever. */
-  private CompletableFuture<?> submit(HostRequest request) {
+  private CompletableFuture<?> commit(HostRequest request) {
     if (request instanceof HostRequest.ConfirmView) {
       return ledger
           .barrier()
