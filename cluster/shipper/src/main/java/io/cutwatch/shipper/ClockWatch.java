@@ -75,7 +75,6 @@ final class ClockWatch {
   private long probesFollowAtMillis = Long.MIN_VALUE;
   private long lookAtMillis;
   private long widenAtMillis;
-  private long narrowAtMillis;
   private int dialled = TIMEKEEPERS;
 
   ClockWatch(
@@ -291,12 +290,7 @@ final class ClockWatch {
       widenAtMillis = clock.millis() + WIDEN_MILLIS;
       dialled += WIDENING;
     }
-    int had = Math.min(timekeepers.links().size(), stores.size());
-    if (wanted.size() >= had) {
-      narrowAtMillis = clock.millis() + Router.KEEP_LINK_MILLIS;
-    }
-    boolean lingers = wanted.size() < had && clock.millis() < narrowAtMillis;
-    timekeepers.keep(lingers ? stores.subList(0, had) : wanted);
+    timekeepers.keep(wanted, stores);
   }
 
   private boolean hasFirstTimekeepersOf(List<Address> stores) {

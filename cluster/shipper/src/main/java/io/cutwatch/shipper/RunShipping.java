@@ -286,10 +286,11 @@ final class RunShipping {
     if (checks) {
       checkQuietProcesses();
     }
+    Clearance clearance = run == null ? Clearance.NONE : run.clearance();
     if (directory.isFinished()) {
-      finish(checks);
+      finish(checks, clearance);
     } else {
-      archive(checks);
+      archive(checks, clearance);
     }
   }
 
@@ -306,11 +307,9 @@ final class RunShipping {
   }
 
   /** Does the next step of letting ended processes go, until the host gives its complete list. */
-  private void archive(boolean review) throws IOException {
+  private void archive(boolean review, Clearance clearance) throws IOException {
     if (review) {
       clocks.review(shipments.values());
-      ClusterView.Run run = dispatcher.views.run(name);
-      Clearance clearance = run == null ? Clearance.NONE : run.clearance();
       archiver.review(clearance.round());
       discarder.review(clearance.round(), clearance.of(dispatcher.registration.id().name()));
     }
@@ -329,7 +328,7 @@ final class RunShipping {
   }
 
   /** Does the next step of what a finish calls for. */
-  private void finish(boolean review) throws IOException {
+  private void finish(boolean review, Clearance clearance) throws IOException {
     if (review) {
       clocks.review(shipments.values());
       giveUpCutShort();
@@ -347,7 +346,7 @@ final class RunShipping {
     }
     if (lengthsAtFinish == null) {
       if (behind && marked) {
-        archive(review); // That makes room for the rest.
+        archive(review, clearance); // That makes room for the rest.
         return;
       }
       lengthsAtFinish = takeStock();

@@ -36,7 +36,7 @@ final class KnownNodes {
   void learnFrom(HttpNode node) throws IOException {
     List<String> named = node.get(Ready.class, "/api/ready", SILENCE).members();
     // Through a tunnel or a proxy, the members' names may mean other servers here.
-    if (named != null && named.contains(node.toString())) {
+    if (named.contains(node.toString())) {
       members = named.stream().map(Address::parse).toList();
     }
   }

@@ -1,12 +1,15 @@
 package io.cutwatch.api;
 
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.Objects;
 
 /**
  * The body of a node's HTTP answer that it can serve.
  *
  * @param version the ledger's
- * @param members null from a release before 0.4.0
  */
-public record Ready(long version, @Nullable List<String> members) {}
+public record Ready(long version, List<String> members) {
+  public Ready {
+    Objects.requireNonNull(members, "it names no members: upgrade nodes and clients together");
+  }
+}

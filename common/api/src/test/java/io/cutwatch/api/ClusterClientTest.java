@@ -37,6 +37,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The client's failover, against servers that fail in scripted ways. */
 @Timeout(60)
 class ClusterClientTest {
+  private static final String READY = "{\"version\":1,\"members\":[]}";
+
   private final List<AutoCloseable> servers = new ArrayList<>();
 
   @AfterEach
@@ -58,7 +60,7 @@ class ClusterClientTest {
               answer(
                   request,
                   keys.size() == 1 && request.getRequestMethod().equals("DELETE") ? 503 : 200,
-                  "{}");
+                  READY);
             });
     Address cutOff = node(request -> answer(request, 503, "{\"error\":\"no majority\"}"));
     try (var client = new ClusterClient(List.of(pausedNode(), cutOff, flaky))) {
@@ -130,7 +132,7 @@ class ClusterClientTest {
               if (isPage(request)) {
                 answerPacked(request, List.of(reported(1)));
               } else {
-                answer(request, 200, "{}");
+                answer(request, 200, READY);
               }
             });
 
@@ -220,7 +222,7 @@ class ClusterClientTest {
                 answer(
                     request,
                     200,
-                    request.getRequestURI().getPath().equals("/api/runs") ? "[]" : "{}");
+                    request.getRequestURI().getPath().equals("/api/runs") ? "[]" : READY);
               }
             });
 

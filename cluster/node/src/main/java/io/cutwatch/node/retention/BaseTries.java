@@ -6,13 +6,25 @@ import io.cutwatch.ledger.Run;
 import io.cutwatch.node.checking.Split;
 import io.cutwatch.node.peers.Job;
 import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.locks.Lock;
 
 /** This node's tries at a run's next base, one at a time. Times are by the steady clock. */
-final class BaseTries extends Tries {
+final class BaseTries {
   private static final int TRIES_PER_RETENTION = 8;
 
   /** A checker that could not say what it needs is mostly about to start. */
   private static final long ASK_AGAIN_MICROS = 2_000_000;
+
+  private final Retainer.Parts parts;
+  private final Executor background;
+
+  /** Held while history is read, so that many runs do not fill the heap together. */
+  private final Lock turn;
+
+  private final Claims claims;
+  private final Activity activity;
+  private final Precedence precedence;
 
   private volatile long notBeforeMicros = Long.MIN_VALUE;
   private volatile boolean making;
@@ -27,8 +39,14 @@ final class BaseTries extends Tries {
     static final Held NOTHING = new Held(0, 0, List.of());
   }
 
-  BaseTries(Shared shared) {
-    super(shared);
+  BaseTries(
+      Retainer.Parts parts, Executor background, Lock turn, Claims claims, Activity activity) {
+    this.parts = parts;
+    this.background = background;
+    this.turn = turn;
+    this.claims = claims;
+    this.activity = activity;
+    precedence = new Precedence(parts);
   }
 
   /** A base is due. {@code first} says that no other node comes before this one. */

@@ -43,9 +43,8 @@ final class RunRetainer {
     claims = new Claims(parts.ledger());
     pauser = new Pauser(parts, background);
     activity = new Activity(parts);
-    var shared = new Tries.Shared(parts, background, turn, claims, activity);
-    bases = new BaseTries(shared);
-    trims = new Trims(shared);
+    bases = new BaseTries(parts, background, turn, claims, activity);
+    trims = new Trims(parts, background, turn, claims, activity);
   }
 
   /** {@code nowMicros} is by the steady clock. */

@@ -16,10 +16,12 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.locks.Lock;
 import org.jspecify.annotations.Nullable;
 
 /** This node's tries at a run's next trim, with its evidence. Times are by the steady clock. */
-final class Trims extends Tries {
+final class Trims {
   private static final System.Logger LOG = System.getLogger(Trims.class.getName());
   private static final Duration PATIENCE = Duration.ofSeconds(2);
 
@@ -35,6 +37,16 @@ final class Trims extends Tries {
   private static final long EVIDENCE_PATIENCE_MICROS = 120_000_000;
 
   private static final long FULL_SOON_SECONDS = 300;
+
+  private final Retainer.Parts parts;
+  private final Executor background;
+
+  /** Held while history is read, so that many runs do not fill the heap together. */
+  private final Lock turn;
+
+  private final Claims claims;
+  private final Activity activity;
+  private final Precedence precedence;
 
   /** So that a try which cannot explain detections need not verify them again. */
   private final Map<EvidenceTaker.Identity, Verification> verified = new ConcurrentHashMap<>();
@@ -57,8 +69,13 @@ final class Trims extends Tries {
    */
   private record Failure(long after, long evidenceBytes, long sinceMicros, Needs.Hold hold) {}
 
-  Trims(Shared shared) {
-    super(shared);
+  Trims(Retainer.Parts parts, Executor background, Lock turn, Claims claims, Activity activity) {
+    this.parts = parts;
+    this.background = background;
+    this.turn = turn;
+    this.claims = claims;
+    this.activity = activity;
+    precedence = new Precedence(parts);
   }
 
   void noteProgress(Retention retention, long nowMicros) {
