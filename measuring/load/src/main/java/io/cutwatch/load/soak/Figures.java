@@ -108,8 +108,10 @@ public final class Figures {
     fields.put("planted", answers.planted());
     fields.put("missed", answers.missed());
     fields.put("found_late", answers.foundLate());
+    fields.put("missed_in_gaps", answers.missedInGaps());
     fields.put("false_alarms", answers.falseAlarms());
     fields.put("wrong_verdicts", answers.wrongVerdicts());
+    fields.put("verdicts_with_gaps", answers.verdictsWithGaps());
     fields.put("retracted", answers.retracted());
     addDelays("delay", main.delays());
     addStages(main.stages(), 50);

@@ -8,14 +8,18 @@ import io.cutwatch.load.tidewater.Mark;
 import io.cutwatch.load.tidewater.Plants;
 import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.Detection;
+import io.cutwatch.model.Gap;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Holds one run's detections and verdicts to the generator's record. Thread-safe.
@@ -25,6 +29,9 @@ import java.util.function.Supplier;
  */
 final class Scorecard {
   private static final int MAX_PROBLEMS = 10;
+
+  /** A plant is timed by its last start on this machine's clock, and a gap on another's. */
+  private static final long GAP_MARGIN_MICROS = 1_000_000;
 
   private final Plants plants;
   private final List<String> latecomers = new ArrayList<>();
@@ -147,48 +154,81 @@ final class Scorecard {
 
   /** Call it once, when the record is complete and the report is final. */
   synchronized Answers finish(Collection<String> watches, Report report) {
-    long wrongVerdicts = 0;
-    for (String watch : watches) {
-      boolean held = setMicros.keySet().stream().anyMatch(match -> match.watch().equals(watch));
-      wrongVerdicts += checkVerdict(watch, held ? Verdict.DETECTED : Verdict.NEVER_HELD, report);
-    }
+    Map<String, WatchReport> got = new HashMap<>();
+    report.watches().forEach(watch -> got.put(watch.name(), watch));
     for (Match match : reportedMicros.keySet()) {
       if (!setMicros.containsKey(match)) {
         falseAlarms += mistake(() -> "never planted: " + match);
       }
     }
-    long neverFound = 0;
-    long foundLate = 0;
+    // Only the first few are put in words, so those that the report owns up to come last.
+    List<Supplier<String>> verdictsWithGaps = new ArrayList<>();
+    long falseVerdicts = 0;
+    for (String watch : watches) {
+      falseVerdicts += checkVerdict(watch, got.get(watch), verdictsWithGaps);
+    }
+    List<Supplier<String>> inGaps = new ArrayList<>();
+    List<Supplier<String>> late = new ArrayList<>();
+    long unexplained = 0;
     for (Match match : setMicros.keySet()) {
       if (!reportedMicros.containsKey(match)) {
-        neverFound += mistake(() -> "missed: " + match);
+        Gap gap = gapOver(match, got.get(match.watch()));
+        if (gap == null) {
+          unexplained += mistake(() -> "missed, and in no gap: " + match);
+        } else {
+          inGaps.add(() -> "missed: " + match + ", which lies in " + gap);
+        }
       } else if (notFoundLive.contains(match)) {
-        foundLate += mistake(() -> "found only after the service had stopped: " + match);
+        late.add(() -> "found only after the service had stopped: " + match);
       }
     }
+    Stream.of(verdictsWithGaps, inGaps, late).flatMap(List::stream).forEach(this::mistake);
     return new Answers(
         setMicros.size(),
-        neverFound + foundLate,
-        foundLate,
+        unexplained + inGaps.size() + late.size(),
+        late.size(),
+        inGaps.size(),
         falseAlarms,
-        wrongVerdicts,
+        falseVerdicts + verdictsWithGaps.size(),
+        verdictsWithGaps.size(),
         retracted.size(),
         List.copyOf(problems));
   }
 
-  private int checkVerdict(String watch, Verdict right, Report report) {
-    for (WatchReport got : report.watches()) {
-      if (got.name().equals(watch)) {
-        return got.verdict() == right && got.gaps().isEmpty()
-            ? 0
-            : mistake(
-                () ->
-                    "%s should end %s with no gap, but is %s with %s"
-                        .formatted(
-                            watch, right, got.verdict(), got.gaps().stream().limit(2).toList()));
-      }
+  /** Returns 1 if the verdict is false. One that only falls short by its gaps goes on the list. */
+  private int checkVerdict(
+      String watch, @Nullable WatchReport got, List<Supplier<String>> withGaps) {
+    if (got == null) {
+      return mistake(() -> watch + " is not in the report");
     }
-    return mistake(() -> watch + " is not in the report");
+    boolean held = setMicros.keySet().stream().anyMatch(match -> match.watch().equals(watch));
+    Verdict right = held ? Verdict.DETECTED : Verdict.NEVER_HELD;
+    Supplier<String> words =
+        () ->
+            "%s should end %s with no gap, but is %s with %s"
+                .formatted(watch, right, got.verdict(), got.gaps().stream().limit(2).toList());
+    if (got.gaps().isEmpty()) {
+      return got.verdict() == right ? 0 : mistake(words);
+    }
+    if (got.verdict() != right && got.verdict() != Verdict.INCOMPLETE) {
+      return mistake(words);
+    }
+    withGaps.add(words);
+    return 0;
+  }
+
+  /** A gap of the whole run or of one of the plant's processes, at the plant's time. */
+  private @Nullable Gap gapOver(Match plant, @Nullable WatchReport watch) {
+    long micros = Objects.requireNonNull(setMicros.get(plant));
+    return Stream.ofNullable(watch)
+        .flatMap(each -> each.gaps().stream())
+        .filter(
+            gap ->
+                gap.process().equals(Gap.WHOLE_RUN) || plant.intervals().containsKey(gap.process()))
+        .filter(gap -> gap.fromMicros() == null || gap.fromMicros() <= micros + GAP_MARGIN_MICROS)
+        .filter(gap -> gap.toMicros() == null || gap.toMicros() >= micros - GAP_MARGIN_MICROS)
+        .findFirst()
+        .orElse(null);
   }
 
   /** Returns 1, for the caller's count. */

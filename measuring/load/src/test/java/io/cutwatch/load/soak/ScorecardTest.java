@@ -14,6 +14,7 @@ import io.cutwatch.model.Detection;
 import io.cutwatch.model.Gap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -189,6 +190,42 @@ class ScorecardTest {
     WatchReport gappy = watch(Watches.DOUBLE_LOCK, Verdict.DETECTED, Gap.late("x", "late"));
     assertThat(finish(gappy, watch(QUIET, Verdict.INCOMPLETE)).wrongVerdicts()).isEqualTo(2);
     assertThat(finish(watch(Watches.DOUBLE_LOCK, Verdict.NEVER_HELD)).wrongVerdicts()).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "x,,, 1",
+    "*,,, 1",
+    "y, 3000, 5000, 1",
+    "z,,, 0",
+    "x, 2000000,, 0",
+    "x,, -2000000, 0"
+  })
+  void aMissedPlantLiesInAGapOnlyOfItsProcessesAndItsTime(
+      String process, @Nullable Long from, @Nullable Long to, long inGaps) {
+    var gap = new Gap(process, "clocks", true, null, from, to);
+
+    Answers answers =
+        finish(
+            watch(Watches.DOUBLE_LOCK, Verdict.INCOMPLETE, gap), watch(QUIET, Verdict.NEVER_HELD));
+
+    assertThat(List.of(answers.missed(), answers.missedInGaps())).containsExactly(1L, inGaps);
+    assertThat(answers.allRight()).isFalse();
+  }
+
+  @Test
+  void aGapExcusesNeitherAFalseVerdictNorAnotherWatchsMiss() {
+    Gap gap = Gap.late("x", "late");
+
+    Answers answers =
+        finish(
+            watch(Watches.DOUBLE_LOCK, Verdict.INCOMPLETE), watch(QUIET, Verdict.INCOMPLETE, gap));
+    Answers alarmed =
+        finish(watch(Watches.DOUBLE_LOCK, Verdict.DETECTED), watch(QUIET, Verdict.DETECTED, gap));
+
+    assertThat(List.of(answers.wrongVerdicts(), answers.verdictsWithGaps(), answers.missedInGaps()))
+        .containsExactly(2L, 1L, 0L);
+    assertThat(alarmed.verdictsWithGaps()).isZero();
   }
 
   @Test
