@@ -80,6 +80,10 @@ public record Gap(
 
   private static final String CLOCKS = "a match depends on the hosts' clocks";
 
+  /** Stands for the matches that wall clocks leave open, beyond those that gaps name. */
+  public static final Gap FURTHER_CLOCKS =
+      new Gap(WHOLE_RUN, CLOCKS + ", or on a death, in further processes", true, null, null, null);
+
   public static Gap late(String process, String reason) {
     return new Gap(process, reason, false, null, null, null);
   }

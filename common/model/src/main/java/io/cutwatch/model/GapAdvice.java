@@ -145,6 +145,10 @@ final class GapAdvice {
               "Set the clock of the host that is named. `cutwatch status` shows each host's offset."
                   + FOR_GOOD),
           rule(
+              Gap.FURTHER_CLOCKS.reason(),
+              "Too many processes have such a gap to name each. Do as for those that are named."
+                  + FOR_GOOD),
+          rule(
               "its host restarted before .*",
               "Stop the shipper with SIGTERM, and let it finish, before its host restarts."
                   + FOR_GOOD),

@@ -249,6 +249,48 @@ class DifferingClocksTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"WHILE ALIVE, false", "WHILE ALIVE, true", "WITHIN 0ms, true", "FOR 50ms, true"})
+  void whatMessagesProveIsReportedWhileTheBreachLasts(String limit, boolean stayUp) {
+    for (String terms : FORMS) {
+      var run = new ScriptedRun(terms + " " + limit);
+      ScriptedProbe a = run.openLive("a", "one", 0);
+      ScriptedProbe b = run.openLive("b", "two", 0);
+      run.goBy(BREACHED);
+      for (long millis : new long[] {100, 200}) {
+        for (ScriptedProbe each : List.of(a, b)) {
+          each.setWall(millis * MS);
+          each.probe().flag("up").set(true);
+          each.probe().flag("at-" + millis).set(true);
+        }
+      }
+      run.sight(250 * MS, a, b);
+      assertThat(run.detections).as(terms).isEmpty();
+
+      ScriptedRun.send(a, b);
+      ScriptedRun.send(b, a);
+      List.of(a, b).forEach(each -> each.probe().flag("up").set(stayUp));
+      run.sight(300 * MS, a, b);
+
+      assertThat(run.detections).as(terms).hasSize(1);
+    }
+  }
+
+  @Test
+  void oneGapOfTheWholeRunStandsForTheProcessesThatAreTooManyToName() {
+    var run = new ScriptedRun("up[$k]@$x AND up[$k]@$y WITHIN 0ms");
+    ScriptedProbe[] all = new ScriptedProbe[200];
+    for (int i = 0; i < all.length; i++) {
+      all[i] = run.openLive("p" + i, i % 2 == 0 ? "one" : "two", 0);
+      all[i].setWall(100 * MS);
+      all[i].probe().keyedFlag("up").set(i / 2, true);
+      all[i].probe().keyedFlag("up").set(i / 2, false);
+    }
+    run.goBy(BREACHED);
+
+    assertThat(run.conclude(all).gaps()).map(Gap::process).contains(Gap.WHOLE_RUN);
+  }
+
   /** Whether the kill came 1 ms before the takeover or 20 ms after it, these are the records. */
   @Test
   void aStartBetweenTheLastSightingAndTheDeathIsCountedAsATakeover() {

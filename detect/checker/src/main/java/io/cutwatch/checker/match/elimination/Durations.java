@@ -1,6 +1,7 @@
 package io.cutwatch.checker.match.elimination;
 
 import io.cutwatch.checker.causality.Answer;
+import io.cutwatch.checker.causality.Cones;
 import io.cutwatch.checker.causality.TimedPoint;
 import io.cutwatch.checker.index.Life;
 import io.cutwatch.checker.index.Timeline;
@@ -37,7 +38,9 @@ final class Durations {
     DIED
   }
 
-  /** A head, or the rest of its process's life. */
+  /**
+   * A head, or the rest of its process's life. One that goes on has been seen as far as its end.
+   */
   private record Stretch(
       Timeline process, long end, State state, long seenMicros, @Nullable Death death) {
     long atMostMicros() {
@@ -273,7 +276,8 @@ final class Durations {
     } else {
       state = head.isSearchedWhole() && process.isSpent() ? State.CUT_SHORT : State.GOING_ON;
     }
-    return new Stretch(process, head.end(), state, head.aliveWall(), head.death());
+    long end = state == State.GOING_ON ? head.through() : head.end();
+    return new Stretch(process, end, state, head.aliveWall(), head.death());
   }
 
   /** A life can end between a flag's fall and the stamp that tells of it, so all of it counts. */
@@ -309,7 +313,9 @@ final class Durations {
       return Lasted.YES;
     }
     if (stretch.state == State.GOING_ON) {
-      return Lasted.awaiting(new Reading(process, needed.latestOn(process)));
+      return hasHeardInABreach(stretch, needed)
+          ? Lasted.YES
+          : Lasted.awaiting(new Reading(process, needed.latestOn(process)));
     }
     if (stretch.state == State.CUT_SHORT || stretch.atMostMicros() < needed.earliestOn(process)) {
       return Lasted.NO;
@@ -333,6 +339,20 @@ final class Durations {
     return death != null && stretch.seenMicros < needed.earliestOn(process)
         ? Lasted.unknown(WallGaps.ofDeath(process, death))
         : unknown(process, stretch.seenMicros, needed, otherDeath);
+  }
+
+  /**
+   * While a breach lasts, no sighting is late enough, but messages may have decided already. A wide
+   * cut waits, since each try would search the past of every process.
+   */
+  private boolean hasHeardInABreach(Stretch going, Moment needed) {
+    Timeline process = going.process;
+    return needed.latestOn(process) >= Clocks.FOREVER
+        && going.seenMicros >= needed.earliestOn(process)
+        && parts.size() <= Cones.KEPT
+        && needed.isReachedBy(
+            KnownLifetime.of(process, going.end, going.seenMicros, parts, watch.handoffs().cones())
+                .times());
   }
 
   private KnownLifetime lifetime(Timeline process, long end, long seenMicros) {

@@ -31,8 +31,8 @@ final class RivalGaps {
       }
       if (gaps.size() + inherited.size() < MAX_GAPS) {
         gaps.add(gap);
-      } else if (doubted) {
-        gaps.add(Gap.FURTHER_DOUBTS);
+      } else {
+        gaps.add(doubted ? Gap.FURTHER_DOUBTS : Gap.FURTHER_CLOCKS);
       }
     }
   }

@@ -9,12 +9,14 @@ import io.cutwatch.history.Death;
 import io.cutwatch.model.Clocks;
 import io.cutwatch.model.Gap;
 import io.cutwatch.model.HistoryIds;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** What the wall clock could not decide for one watch, and the takeovers that it assumed. */
@@ -141,7 +143,16 @@ public final class WallGaps {
   }
 
   List<Gap> gaps() {
-    return named.values().stream().map(Named::gap).distinct().limit(MAX_GAPS_NAMED).toList();
+    List<Gap> first =
+        named.values().stream()
+            .map(Named::gap)
+            .distinct()
+            .limit(MAX_GAPS_NAMED + 1)
+            .collect(Collectors.toCollection(ArrayList::new));
+    if (first.size() > MAX_GAPS_NAMED) {
+      first.set(MAX_GAPS_NAMED, Gap.FURTHER_CLOCKS);
+    }
+    return first;
   }
 
   public Set<Reading> takeovers() {
