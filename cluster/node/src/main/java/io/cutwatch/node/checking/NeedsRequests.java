@@ -25,6 +25,7 @@ final class NeedsRequests {
   private @Nullable NeedsSurvey survey;
   private KeptBases surveyed = KeptBases.of(Base.START);
   private Map<String, Long> watchIds = Map.of();
+  private long withdrawals;
   private @Nullable Needs uncommitted;
   private BooleanSupplier committed = () -> true;
 
@@ -53,7 +54,9 @@ final class NeedsRequests {
       if (isAsked()) {
         begin(checker, outbox);
       }
-    } else if (current.answer.isDone() || checker.bases().isLaterThan(surveyed)) {
+    } else if (current.answer.isDone()
+        || checker.bases().isLaterThan(surveyed)
+        || outbox.withdrawals() != withdrawals) {
       reset();
     } else if (survey != null) {
       do {
@@ -77,6 +80,7 @@ final class NeedsRequests {
       refuse();
     } else if (asked != null && asked.terms.base() == surveyed.newest().number()) {
       current = asked;
+      withdrawals = outbox.withdrawals();
       survey =
           checker.survey(
               asked.terms.lastWatchId(),

@@ -5,6 +5,7 @@ import io.cutwatch.ledger.Command;
 import io.cutwatch.ledger.Command.RecordDetections.Encoded;
 import io.cutwatch.ledger.Ledger;
 import io.cutwatch.model.BadInputException;
+import io.cutwatch.model.Clocks;
 import io.cutwatch.model.Conclusion;
 import io.cutwatch.model.Detection;
 import io.cutwatch.model.Gap;
@@ -69,6 +70,8 @@ public final class Outbox implements Findings, AutoCloseable {
   /** All that waits is sound under these. */
   private RunFacts facts = RunFacts.NONE;
 
+  private long withdrawals;
+
   /** The checker has been told that there is no room. */
   private volatile boolean refused;
 
@@ -109,20 +112,46 @@ public final class Outbox implements Findings, AutoCloseable {
   }
 
   /**
-   * The checker goes by these facts from now on.
+   * The checker goes by these facts from now on. Detections that may no longer be true are
+   * withdrawn, and their watches find again those that are.
    *
    * @param restarted the watches that go by the clocks, if those have changed
-   * @throws ClocksChangedException if a detection waits that may no longer be true
+   * @throws ClocksChangedException if such a detection cannot be withdrawn
    */
-  synchronized void factsAreNow(RunFacts latest, List<String> restarted) {
-    if (!latest.clocks().equals(facts.clocks())) {
-      Set<Waiting> sound = new HashSet<>(byWatch.values());
-      restarted.forEach(watch -> sound.remove(byWatch.get(watch)));
-      if (pending.stream().anyMatch(each -> !sound.contains(each) && each.holdsADetection())) {
-        throw new ClocksChangedException();
-      }
+  void factsAreNow(RunFacts latest, List<String> restarted) {
+    for (String watch : doubtedUnder(latest.clocks(), restarted)) {
+      long watchId = waiting(watch).watchId;
+      discard(watch);
+      open(watch, watchId);
+      withdrawals++;
     }
-    facts = latest;
+    synchronized (this) {
+      facts = latest;
+    }
+  }
+
+  private synchronized List<String> doubtedUnder(Clocks clocks, List<String> restarted) {
+    if (clocks.equals(facts.clocks())) {
+      return List.of();
+    }
+    List<String> doubted =
+        restarted.stream()
+            .filter(watch -> isOpen(watch) && waiting(watch).holdsADetection())
+            .toList();
+    Set<Waiting> open = new HashSet<>(byWatch.values());
+    if (doubted.stream().map(this::waiting).anyMatch(each -> each.done < each.marked)
+        || pending.stream().anyMatch(each -> !open.contains(each) && each.holdsADetection())) {
+      throw new ClocksChangedException();
+    }
+    return doubted;
+  }
+
+  /**
+   * Rises when detections are withdrawn. A {@link #mark} then says nothing of what the checker had
+   * handed over before. For the checker's thread.
+   */
+  long withdrawals() {
+    return withdrawals;
   }
 
   boolean isOpen(String watch) {
@@ -275,6 +304,7 @@ public final class Outbox implements Findings, AutoCloseable {
 
     private int sent;
     private long sentFactsVersion;
+    private boolean outdated;
     private @Nullable CompletableFuture<Void> piece;
     private @Nullable Throwable failure;
     private volatile long done;
@@ -377,7 +407,7 @@ public final class Outbox implements Findings, AutoCloseable {
 
     private @Nullable Command takePiece() {
       synchronized (Outbox.this) {
-        if (sent > 0 || failure != null || heldUntilNanos != null) {
+        if (sent > 0 || failure != null || heldUntilNanos != null || awaitsNews()) {
           return null;
         }
         dropWhatOthersCommitted();
@@ -404,20 +434,25 @@ public final class Outbox implements Findings, AutoCloseable {
     }
 
     /** Takes the outcome of the piece, and returns whether the checker should hear of it. */
-    private boolean ended(@Nullable Throwable thrown) {
+    private boolean ended(@Nullable Throwable cause) {
       synchronized (Outbox.this) {
-        boolean outdated = thrown == null && sentFactsVersion < ledger.view().clocksVersion(run);
-        Throwable cause = outdated ? new ClocksChangedException() : thrown;
+        outdated = cause == null && sentFactsVersion < ledger.view().clocksVersion(run);
+        boolean taken = cause == null && !outdated;
         if (cause != null) {
           failure = cause instanceof CompletionException ? cause.getCause() : cause;
         }
-        for (int left = cause == null ? sent : 0; left > 0; left--) {
+        for (int left = taken ? sent : 0; left > 0; left--) {
           drop();
         }
         sent = 0;
         piece = null;
-        return relieved || cause != null;
+        return relieved || !taken;
       }
+    }
+
+    /** The ledger takes no detection from a checker that has yet to hear news of the clocks. */
+    private boolean awaitsNews() {
+      return outdated && sentFactsVersion == facts.version();
     }
 
     void discard() {

@@ -1,11 +1,14 @@
 package io.cutwatch.node.checking;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cutwatch.ledger.Command;
 import io.cutwatch.ledger.Command.RecordDetections.Encoded;
+import io.cutwatch.model.Clocks;
 import io.cutwatch.model.Conclusion;
 import io.cutwatch.model.Detection;
+import io.cutwatch.model.RunFacts;
 import io.cutwatch.model.WatchSpec;
 import java.time.Duration;
 import java.util.List;
@@ -62,6 +65,18 @@ class OutboxTest {
           .containsExactly(key.equals("1"));
     }
     assertThat(ledger.view().run("r").watch("listed").knownDetections()).isEqualTo(1);
+  }
+
+  @Test
+  void aDetectionThatASnapshotCountsOnIsNotWithdrawn() {
+    outbox.detected(detection("quiet", 0));
+    BooleanSupplier committed = outbox.mark();
+    var news =
+        new RunFacts(9, null, false, List.of(), List.of(), List.of(), new Clocks(1, List.of()));
+
+    assertThatThrownBy(() -> outbox.factsAreNow(news, List.of("quiet")))
+        .isInstanceOf(ClocksChangedException.class);
+    assertThat(committed.getAsBoolean()).isFalse();
   }
 
   @Test

@@ -11,6 +11,7 @@ import io.cutwatch.checker.Lead;
 import io.cutwatch.checker.base.TrimmedUnreadException;
 import io.cutwatch.history.Provenance;
 import io.cutwatch.ledger.Command;
+import io.cutwatch.ledger.RunWatch;
 import io.cutwatch.model.ClockAccount;
 import io.cutwatch.model.ClockSettings;
 import io.cutwatch.model.ClockSettings.Sighting;
@@ -58,7 +59,45 @@ class RunCheckerTest extends RunCheckerFixture {
   @ParameterizedTest
   @CsvSource({"up@a FOR 20s, 0", "up@a FOR 1s, 1", "up@a, 1"})
   void whatWasFoundBeforeTheNewsOfAJumpIsRecordedOnlyIfItStillHolds(String condition, int count) {
-    var watches = List.of(new WatchSpec("w", condition, null));
+    RunChecker lagging = findBeforeTheNewsOfAJump(List.of(new WatchSpec("w", condition, null)));
+    assertThat(ledger.commitNext()).isInstanceOf(Command.RecordDetections.class);
+
+    lagging.runIsNow(ledger.view().run("set"), Lead.ALL);
+    for (int second = 0; second < 3; second++) {
+      time.pass(Duration.ofSeconds(1));
+      commitAll();
+    }
+
+    assertThat(ledger.view().run("set").detections()).isEqualTo(count);
+    assertThat(lagging.health().problem()).isNull();
+  }
+
+  @Test
+  void theNewsOfAJumpRestartsNoCheckerAndDelaysNoPlainWatch() {
+    RunChecker lagging =
+        findBeforeTheNewsOfAJump(
+            List.of(
+                new WatchSpec("timed", "up@a FOR 20s", null),
+                new WatchSpec("plain", "up@a", null)));
+    commitAll();
+
+    lagging.runIsNow(ledger.view().run("set"), Lead.ALL);
+    time.pass(Duration.ofMillis(20));
+    commitAll();
+
+    assertThat(lagging.health().problem()).isNull();
+    assertThat(ledger.view().run("set").watches())
+        .map(RunWatch::detections)
+        .containsExactly(0L, 1L);
+  }
+
+  private void commitAll() {
+    while (!ledger.held.isEmpty()) {
+      ledger.commitNext();
+    }
+  }
+
+  private RunChecker findBeforeTheNewsOfAJump(List<WatchSpec> watches) {
     ledger
         .real
         .submit(
@@ -84,18 +123,7 @@ class RunCheckerTest extends RunCheckerFixture {
     histories.append("set", 1, "a", ByteBuffer.wrap(script.bytes()), 0);
     lagging.historyGrew(1, script.bytes().length, 0);
     time.pass(Duration.ofSeconds(1));
-    assertThat(ledger.commitNext()).isInstanceOf(Command.RecordDetections.class);
-
-    lagging.runIsNow(ledger.view().run("set"), Lead.ALL);
-    for (int second = 0; second < 3; second++) {
-      time.pass(Duration.ofSeconds(1));
-      while (!ledger.held.isEmpty()) {
-        ledger.commitNext();
-      }
-    }
-
-    assertThat(ledger.view().run("set").detections()).isEqualTo(count);
-    assertThat(lagging.health().problem()).isNull();
+    return lagging;
   }
 
   @Test
