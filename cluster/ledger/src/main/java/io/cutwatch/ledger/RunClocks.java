@@ -174,7 +174,9 @@ final class RunClocks {
       marginMicros = account.marginMicros();
     }
     // A clock that comes, or comes back, has yet to agree with one that was set.
-    lastingByHost.replaceAll((clock, its) -> isAlone(clock, awaited) ? its : its.aloneAt(null));
+    lastingByHost.replaceAll(
+        (clock, its) ->
+            its.aloneAtMicros() == null || isAlone(clock, awaited) ? its : its.aloneAt(null));
     Breach breach = report.breach();
     if (breach == null) {
       return;

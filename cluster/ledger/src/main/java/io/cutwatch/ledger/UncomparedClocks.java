@@ -63,10 +63,7 @@ final class UncomparedClocks {
     return remaining == null ? Set.of() : apartFrom(remaining, references);
   }
 
-  /**
-   * The clocks whose shippers the run waits for. It is lazy, since each report asks for each
-   * breach.
-   */
+  /** The clocks whose shippers the run waits for. */
   Stream<String> present(Predicate<HostId> awaited) {
     return reporters.keySet().stream().filter(clock -> awaited.test(reporters.get(clock)));
   }

@@ -31,6 +31,13 @@ final class RunClock {
   /** A breach ends once no timekeeper has shown it for so long. */
   private static final long CALM_MILLIS = 3_000;
 
+  /**
+   * Each start and end of a breach has the timed watches checked again, so a clock that hovers at
+   * the tolerance would keep them behind. If one comes back after a calm of up to this, its end is
+   * reported only after a calm twice as long.
+   */
+  private static final long BRIEF_CALM_MILLIS = 60_000;
+
   /** A timekeeper compares readings that are up to this old. */
   private static final long READING_AGE_MICROS = 4_000_000;
 
@@ -80,6 +87,12 @@ final class RunClock {
   private long reportedAtMillis;
   private long breachId;
   private long calmSinceMillis;
+  private long awaitedCalmMillis;
+  private boolean hasEndedABreach;
+
+  /** Where the breach ends, if the calm has been long enough for that, and goes on. */
+  private @Nullable Long endMicros;
+
   private boolean calmIsDue = true;
   private boolean accountIsDue = true;
   private boolean metAnother;
@@ -187,8 +200,12 @@ final class RunClock {
       return;
     }
     boolean checksIn = metAnother && clock.millis() - reportedAtMillis >= CHECK_IN_MILLIS;
-    if (calmIsDue && clock.millis() - calmSinceMillis >= CALM_MILLIS) {
-      reportCalm();
+    long calmMillis = clock.millis() - calmSinceMillis;
+    if (calmIsDue && endMicros == null && calmMillis >= CALM_MILLIS) {
+      endMicros = watch.lastLook().wallMicros() + marginMicros;
+    }
+    if (endMicros != null && calmMillis >= awaitedCalmMillis) {
+      reportCalm(endMicros);
     } else if (hasNews || checksIn || (breach == null && referencesReported < references.size())) {
       report(breach, false);
     }
@@ -198,7 +215,7 @@ final class RunClock {
     if (!isCovered()) {
       uncoveredSinceMicros = Math.min(uncoveredSinceMicros, comparedAtMicros);
       hasNews = true;
-      calmSinceMillis = clock.millis();
+      endCalm();
       isBack = referencesReported > 0;
       meetsNobody = true;
       compareAfresh();
@@ -216,6 +233,10 @@ final class RunClock {
   }
 
   private void differed(TimekeeperLink link, ClockDifference difference) {
+    long calmMillis = clock.millis() - calmSinceMillis;
+    if (breach == null && hasEndedABreach && calmMillis <= BRIEF_CALM_MILLIS) {
+      awaitedCalmMillis = 2 * calmMillis;
+    }
     Long sound = soundAtMicros.get(link);
     breached(
         sound == null ? -Clocks.FOREVER : sound - READING_AGE_MICROS,
@@ -229,7 +250,7 @@ final class RunClock {
 
   private void breached(long sinceWallMicros, long byMicros, String cause) {
     calmIsDue = true;
-    calmSinceMillis = clock.millis();
+    endCalm();
     marginMicros = Math.max(marginMicros, byMicros);
     hasNews |= marginMicros > reportedMarginMicros;
     // Each change has the checkers start again, so the start leaves room for the difference to
@@ -247,12 +268,19 @@ final class RunClock {
     }
   }
 
-  private void reportCalm() {
-    long toMicros = watch.lastLook().wallMicros() + marginMicros;
+  private void endCalm() {
+    calmSinceMillis = clock.millis();
+    endMicros = null;
+  }
+
+  private void reportCalm(long toMicros) {
     report(
         breach == null ? null : new Clocks.Breach(breach.fromMicros(), toMicros, breach.cause()),
         true);
     calmIsDue = false;
+    endMicros = null;
+    awaitedCalmMillis = 0;
+    hasEndedABreach |= breach != null;
     breach = null;
     marginMicros = 0;
   }
@@ -323,6 +351,9 @@ final class RunClock {
         || comparedBy.isEmpty()
         || (isPatient() && !comparedBy.containsAll(watch.links()))) {
       return false;
+    }
+    if (endMicros != null) {
+      reportCalm(endMicros);
     }
     if (accountIsDue || hasNews || referencesReported < references.size()) {
       accountIsDue = false;

@@ -123,6 +123,35 @@ class ClockWatchTest extends ClockFixture {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aClockThatHoversAtTheToleranceEndsItsBreachOnlyTwice(boolean finishesSoon) {
+    Host steady = new Host("steady", 0).inRun();
+    Host hovering = new Host("hovering", 8_000).inRun();
+    pass(10 * SECOND);
+    for (int swing = 0; swing < 10; swing++) {
+      for (long by : new long[] {1_000, -1_000}) {
+        for (int second = 0; second < 5; second++) {
+          hovering.slew(by);
+          pass(SECOND);
+        }
+      }
+      pass(10 * SECOND);
+    }
+    long lastSwingMicros = steady.wallMicros() - 10 * SECOND;
+    if (finishesSoon) {
+      finish();
+      hosts.forEach(Host::list);
+    } else {
+      pass(60 * SECOND);
+    }
+
+    assertThat(steady.breaches()).filteredOn(it -> !it.contains(Clocks.FOREVER)).hasSize(2);
+    List<Breach> recorded = clocks().breaches();
+    assertThat(recorded.get(recorded.size() - 1).toMicros() - lastSwingMicros)
+        .isBetween(-2 * SECOND, 5 * SECOND);
+  }
+
   @Test
   void aClockThatWasSetReportsCalmOnceAndNotAtOnce() {
     Host set = new Host("set", 0).inRun();
