@@ -33,6 +33,7 @@ public final class Handoffs {
   private final Cones cones;
   private final GoBetweens goBetweens;
   private final ClockEntries clockEntries;
+  private final KnownEntries knownEntries = new KnownEntries();
 
   /**
    * Pairs of {@link PackedPoint} words, a point and then one in its past. A newer pair may evict
@@ -66,6 +67,10 @@ public final class Handoffs {
 
   public ClockEntries clockEntries() {
     return clockEntries;
+  }
+
+  public KnownEntries knownEntries() {
+    return knownEntries;
   }
 
   /** Whether the records read so far put the target's time in the past of the point. */

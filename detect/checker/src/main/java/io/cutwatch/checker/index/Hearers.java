@@ -16,6 +16,10 @@ public final class Hearers {
   private PageLog log;
   private int timeline;
   private long nextRow;
+  private long endRow;
+
+  /** The rows from this place on have nothing up to the latest time. */
+  private long endPlace = LaterPasses.NONE;
 
   /** For each, the time that was heard and then the {@link PackedPoint} word of the receiver. */
   private long[] pairs = {};
@@ -31,26 +35,32 @@ public final class Hearers {
   /**
    * Goes to the first row that can have this time of the process, which must be above 0, or a later
    * one. Returns whether the rows have every such receive that has been read, up to the latest
-   * time.
+   * time. They may end once all that follow are later.
    */
   public boolean moveTo(int sender, long time, long latest) {
     PageLog best = run.revisit().logUpTo(latest);
     if (log != best) {
       log = best;
     }
-    resume(sender, log.hearers.firstAbove(sender, TIME, time - 1));
-    if (hasRow() && !log.ring.has(get(nextRow, PLACE))) {
+    endPlace = log.laterPasses.placeAfter(latest);
+    long first = log.hearers.firstAbove(sender, TIME, time - 1);
+    if (first < log.hearers.end(sender) && !log.ring.has(log.hearers.get(sender, first, PLACE))) {
       log.ring.noteMiss();
-      nextRow = log.hearers.firstAbove(sender, PLACE, log.ring.lastGone());
+      resume(sender, log.hearers.firstAbove(sender, PLACE, log.ring.lastGone()));
       return false;
     }
+    resume(sender, first);
     return time > Math.max(log.startTime, log.frontier.lastOmitted(sender));
   }
 
-  /** Goes to a row that {@link #nextRow} gave. */
+  /** Goes to a row that {@link #nextRow} gave, for the same latest time as the last move. */
   public void resume(int sender, long row) {
     timeline = sender;
     nextRow = row;
+    endRow =
+        endPlace == LaterPasses.NONE
+            ? log.hearers.end(sender)
+            : Math.max(row, log.hearers.firstAbove(sender, PLACE, Math.max(0, endPlace - 1)));
   }
 
   private long get(long row, int word) {
@@ -62,7 +72,7 @@ public final class Hearers {
   }
 
   public long rowsLeft() {
-    return log.hearers.end(timeline) - nextRow;
+    return endRow - nextRow;
   }
 
   public boolean hasRow() {

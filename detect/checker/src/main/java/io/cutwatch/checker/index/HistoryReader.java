@@ -14,6 +14,9 @@ final class HistoryReader implements ReceiveEncoder.Listener {
 
   final MessagesBySender bySender = new MessagesBySender();
 
+  /** The least time of those messages' receives. */
+  long earliestReceive = Long.MAX_VALUE;
+
   private final RunIndex run;
   private final PageLog log;
   private final RecordState state;
@@ -41,6 +44,7 @@ final class HistoryReader implements ReceiveEncoder.Listener {
     encoder.runRecords = run.recordsRead();
     bytes = 0;
     bySender.clear();
+    earliestReceive = Long.MAX_VALUE;
     // Those of old history were taken when it was new.
     encoder.takeRareRecords();
   }
@@ -108,6 +112,8 @@ final class HistoryReader implements ReceiveEncoder.Listener {
 
   @Override
   public void heard(int timeline, long[] messages, int from, int to) {
+    long first = PackedPoint.time(messages[from + MessagesBySender.RECEIVED]);
+    earliestReceive = Math.min(earliestReceive, first);
     log.landmarks.heard(timeline, messages, from, to);
   }
 

@@ -18,6 +18,7 @@ final class PageLog {
   final Rows rows = new Rows();
   final PageRing ring = rows.ring;
   final RowLists hearers = new RowLists(ring, RowLists.PLACE);
+  final LaterPasses laterPasses = new LaterPasses();
   final Frontier frontier = new Frontier();
   final Landmarks landmarks;
 
@@ -74,12 +75,15 @@ final class PageLog {
     List<MessagesBySender> parts = new ArrayList<>();
     List<Runnable> all = new ArrayList<>(chores);
     long added = 0;
+    long earliestReceive = Long.MAX_VALUE;
     for (HistoryReader reader : readers) {
       added += reader.takeCount();
+      earliestReceive = Math.min(earliestReceive, reader.earliestReceive);
       parts.add(reader.bySender);
       all.add(reader::listRows);
     }
     records += added;
+    laterPasses.add(ring, earliestReceive);
     while (writers.size() < parts.size()) {
       writers.add(new TransposeTask(frontier, hearers, writers.size()));
     }

@@ -77,6 +77,11 @@ final class PageRing {
     return (oldest << FRAME_SHIFT) - 1;
   }
 
+  /** All that it has been given lies below this place, and nothing that it will be given does. */
+  long nextPlace() {
+    return place((end - 1) << FRAME_SHIFT, filled, 0);
+  }
+
   /** For a place that it has. */
   long[] frame(long place) {
     long[][] all = frames;

@@ -5,6 +5,7 @@ import io.cutwatch.checker.causality.ClockEntries;
 import io.cutwatch.checker.causality.ClockSweep;
 import io.cutwatch.checker.causality.Cone;
 import io.cutwatch.checker.causality.Cones;
+import io.cutwatch.checker.causality.KnownEntries;
 import io.cutwatch.checker.causality.Patience;
 import io.cutwatch.checker.index.Effort;
 import io.cutwatch.checker.index.RunIndex;
@@ -39,11 +40,15 @@ public final class Proof {
 
   private static final int CLOCKS_AT_ONCE = 32;
 
+  /** An entry that took less would only push others out of the {@link KnownEntries}. */
+  private static final int EFFORT_TO_KEEP = 100;
+
   private final RunIndex run;
   private final Effort effort;
   private final Thresholds thresholds;
   private final Cones cones;
   private final ClockEntries entries;
+  private final KnownEntries knownEntries;
   private final Patience patience;
   private final List<CutMember> members;
   private final List<CutEntry> cut = new ArrayList<>();
@@ -73,6 +78,7 @@ public final class Proof {
     this.members = members;
     cones = shard.handoffs().cones();
     entries = shard.handoffs().clockEntries();
+    knownEntries = shard.handoffs().knownEntries();
     patience = shard.handoffs().patience();
     effort = shard.effort();
     run = shard.run();
@@ -307,11 +313,25 @@ public final class Proof {
       return upperBound(member);
     }
     // In a wide cut, one cone has to reach nearly everyone anyway.
-    long quick =
-        isWide()
-            ? ClockEntries.UNKNOWN
-            : entries.find(past, starts.get(0).start(), member.timeline(), member.until() - 1);
-    return quick == ClockEntries.UNKNOWN ? lastPositionIn(past, member) : quick;
+    return isWide() ? lastPositionIn(past, member) : narrowEntryOf(starts.get(0), past, member);
+  }
+
+  private long narrowEntryOf(CutMember start, Cone past, CutMember member) {
+    long most = member.until() - 1;
+    long entry = knownEntries.get(start.timeline(), start.start(), member.timeline());
+    if (entry != ClockEntries.UNKNOWN && entry <= most) {
+      return entry;
+    }
+    long before = effort.total();
+    entry = entries.find(past, start.start(), member.timeline(), most);
+    entry = entry == ClockEntries.UNKNOWN ? lastPositionIn(past, member) : entry;
+    // Below the most, a search has shown that the next event is not in the past.
+    if (entry < most
+        && !patience.isOut()
+        && effort.total() - before >= thresholds.cap(EFFORT_TO_KEEP)) {
+      knownEntries.put(start.timeline(), start.start(), member.timeline(), entry);
+    }
+    return entry;
   }
 
   private long lastPositionIn(Cone past, CutMember member) {
