@@ -48,6 +48,9 @@ final class Service {
     final String name;
     private boolean isFar;
 
+    /** How far its clock is ahead. */
+    long aheadMicros;
+
     private Node(String name) {
       this.name = name;
       history = ScriptedProbe.openLive("run", name, "host", nodes.size() + 1, StampKind.DIRECT, 0);
@@ -57,12 +60,16 @@ final class Service {
     }
 
     Probe probe() {
-      history.setWall(micros());
+      setWall();
       return history.probe();
     }
 
+    private void setWall() {
+      history.setWall(micros() + aheadMicros);
+    }
+
     void restart() {
-      history.setWall(micros());
+      setWall();
       history.restart();
     }
 
@@ -104,7 +111,7 @@ final class Service {
       after(
           millis,
           () -> {
-            history.setWall(micros());
+            setWall();
             hold.close();
             then.run();
           });

@@ -19,7 +19,8 @@ import java.util.stream.IntStream;
  *
  * <pre>
  * entry:  start, end, the greatest rank so far, the number of its copy during a collection, three words for
- *         {@link Skips}, a value for each part that is not fixed, and a deadline if ends have one
+ *         {@link Skips}, a value for each part that is not fixed, the greatest number so far of each part
+ *         that is ordered, and a deadline if ends have one
  * value:  the part's number, or else minus the address of its words
  * </pre>
  */
@@ -41,11 +42,14 @@ final class Entries {
   private final Prefetch newest;
   private final int[] freePlaces;
   private final int[] wordByPlace;
+  private final int[] orderedPlaces;
+  private final int[] greatestByPlace;
   private final boolean hasDeadlines;
   private final int width;
   private long copy = NULL;
 
-  Entries(Scratch scratch, Allocator space, Lookup lookup, boolean hasDeadlines) {
+  /** The first of the {@code ordered} places, if there is any, gives the rank. */
+  Entries(Scratch scratch, Allocator space, Lookup lookup, int[] ordered, boolean hasDeadlines) {
     this.scratch = scratch;
     this.space = space;
     this.hasDeadlines = hasDeadlines;
@@ -54,7 +58,13 @@ final class Entries {
     for (int i = 0; i < freePlaces.length; i++) {
       wordByPlace[freePlaces[i]] = VALUES + i;
     }
-    width = VALUES + freePlaces.length + (hasDeadlines ? 1 : 0);
+    orderedPlaces = ordered;
+    greatestByPlace = new int[wordByPlace.length];
+    int words = VALUES + freePlaces.length;
+    for (int i = 0; i < ordered.length; i++) {
+      greatestByPlace[ordered[i]] = i == 0 ? GREATEST_RANK : words++;
+    }
+    width = words + (hasDeadlines ? 1 : 0);
     newest = new Prefetch(scratch);
     lists = new TailedLists(scratch, space, width);
   }
@@ -91,6 +101,12 @@ final class Entries {
       // Neighbours share a text, so that equal values show equal parts.
       boolean repeats = last != NULL && is(value(last, place), parts[place]);
       scratch.set(entry + wordByPlace[place], repeats ? value(last, place) : store(parts[place]));
+    }
+    for (int i = 1; i < orderedPlaces.length; i++) {
+      int place = orderedPlaces[i];
+      long before = last == NULL ? Long.MIN_VALUE : greatest(last, place);
+      scratch.set(
+          entry + greatestByPlace[place], Math.max(before, FamilyTable.numberOf(parts[place])));
     }
     return entry;
   }
@@ -154,6 +170,11 @@ final class Entries {
   /** Of this entry and all before it. */
   long greatestRank(long entry) {
     return scratch.get(entry + GREATEST_RANK);
+  }
+
+  /** No entry up to this one has a greater {@link #number} at the place, which is ordered. */
+  long greatest(long entry, int place) {
+    return scratch.get(entry + greatestByPlace[place]);
   }
 
   /** The index of the first entry with this rank or a greater one. */

@@ -158,11 +158,14 @@ public final class FamilySearch {
   }
 
   private boolean skipFiltered() {
+    for (Filter filter : filters) {
+      long greatest = filter.greatestThrough(entry);
+      if (filter.excludes(Long.MIN_VALUE, greatest)) {
+        return moveTo(0, filter.reason, Long.MIN_VALUE, greatest);
+      }
+    }
     int reason = skips.reasonAt(entry);
     for (Filter filter : filters) {
-      if (filter.excludesAllThrough(entry)) {
-        return moveTo(0, filter.reason, Long.MIN_VALUE, entries.greatestRank(entry));
-      }
       if (filter.reason == reason && filter.excludes(skips.lowAt(entry), skips.highAt(entry))) {
         return moveTo(skips.leftAt(entry), reason, skips.lowAt(entry), skips.highAt(entry));
       }

@@ -52,12 +52,9 @@ final class FamilyTable {
     Scratch scratch = watch.shard().scratch();
     expected = new Prefetch(scratch);
     spaces = new SemiSpaces(scratch);
-    entries = new Entries(scratch, spaces, lookup, watch.limits().hasSlack());
     int[] free = IntStream.range(0, parts()).filter(place -> !lookup.fixes(place)).toArray();
-    int[] ordered =
-        IntStream.of(free)
-            .filter(place -> constraints.isOrdered(lookup.shape().variableAt(place)))
-            .toArray();
+    int[] ordered = lookup.orderedPlaces(constraints);
+    entries = new Entries(scratch, spaces, lookup, ordered, watch.limits().hasSlack());
     tokenIsOrdered = ordered.length > 0;
     tokenPlace = tokenIsOrdered ? ordered[0] : free[0];
     extremes = new Extremes(scratch, watch.shard().effort(), spaces, entries, ordered);
@@ -80,11 +77,6 @@ final class FamilyTable {
     return lookup.shape().size();
   }
 
-  /** Whether ranks are the numbers that an order sees at this place. */
-  boolean ranksBy(int place) {
-    return tokenIsOrdered && place == tokenPlace;
-  }
-
   long rank(Key[] parts) {
     Key token = parts[tokenPlace];
     return tokenIsOrdered || token.number() >= 0 ? numberOf(token) : Long.MIN_VALUE;
@@ -104,7 +96,7 @@ final class FamilyTable {
     long family = rows.findOrCreate(rise.timeline(), parts);
     long rank = rank(parts);
     boolean defers = mayDefer && canDefer(family, rank);
-    if (mayDefer && !defers) {
+    if (mayDefer && !defers && !endsWithTrackOf(family, parts)) {
       enter(family, parts);
       rows.noteTrack(family, rank);
     }
@@ -113,6 +105,13 @@ final class FamilyTable {
       entries.setEnd(entry, TRACKED, WallLimits.UNLIMITED);
     }
     return defers;
+  }
+
+  /** If so, the key has nothing deferred. That is usual where many processes raise one key. */
+  private boolean endsWithTrackOf(long family, Key[] parts) {
+    long size = entries.size(family);
+    long newest = size == 0 ? NULL : entries.at(family, size - 1);
+    return newest != NULL && entries.end(newest) == TRACKED && entries.hasKey(newest, parts);
   }
 
   private boolean canDefer(long family, long rank) {

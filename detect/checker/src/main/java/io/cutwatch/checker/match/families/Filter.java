@@ -32,7 +32,7 @@ abstract class Filter {
     for (int place = 0; place < lookup.shape().size(); place++) {
       int variable = lookup.shape().variableAt(place);
       if (!lookup.fixes(place) && constraints.isOrdered(variable)) {
-        filters.add(new ByOrder(table, place, constraints.inequalities(variable)));
+        filters.add(new ByOrder(table.entries, place, constraints.inequalities(variable)));
       }
       if (!lookup.fixes(place) && constraints.different(variable) != 0) {
         filters.add(new ByDifference(table.entries, place, constraints.different(variable)));
@@ -54,8 +54,9 @@ abstract class Filter {
   /** Whether no entry can be used whose measure lies between these two. */
   abstract boolean excludes(long least, long most);
 
-  boolean excludesAllThrough(long entry) {
-    return false;
+  /** No entry up to this one has a greater measure. */
+  long greatestThrough(long entry) {
+    return Long.MAX_VALUE;
   }
 
   /** Whether it sets limits to the number of this part. */
@@ -66,15 +67,13 @@ abstract class Filter {
   /** A part must be a number between two limits. */
   private static final class ByOrder extends Filter {
     private final int place;
-    private final boolean isRank;
     private final Inequality[] inequalities;
     private long floor;
     private long ceiling;
 
-    ByOrder(FamilyTable table, int place, List<Inequality> inequalities) {
-      super(table.entries, BY_PROCESS + 1 + 2 * place);
+    ByOrder(Entries entries, int place, List<Inequality> inequalities) {
+      super(entries, BY_PROCESS + 1 + 2 * place);
       this.place = place;
-      isRank = table.ranksBy(place);
       this.inequalities = inequalities.toArray(Inequality[]::new);
     }
 
@@ -108,8 +107,8 @@ abstract class Filter {
     }
 
     @Override
-    boolean excludesAllThrough(long entry) {
-      return isRank && entries.greatestRank(entry) < floor;
+    long greatestThrough(long entry) {
+      return entries.greatest(entry, place);
     }
   }
 

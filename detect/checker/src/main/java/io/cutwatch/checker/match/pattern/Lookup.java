@@ -2,6 +2,7 @@ package io.cutwatch.checker.match.pattern;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * A place in a join at which an atom's key must be chosen, and something is known of it already.
@@ -36,5 +37,12 @@ public record Lookup(Atom atom, KeyShape shape, int fixedPlaces, boolean fixesPr
 
   public boolean fixes(int place) {
     return (fixedPlaces >> place & 1) != 0;
+  }
+
+  /** The places that are not fixed, and whose numbers the watch compares. */
+  public int[] orderedPlaces(Constraints constraints) {
+    return IntStream.range(0, shape.size())
+        .filter(place -> !fixes(place) && constraints.isOrdered(shape.variableAt(place)))
+        .toArray();
   }
 }

@@ -69,6 +69,11 @@ final class Lookups {
     return all;
   }
 
+  /** Such numbers, like tokens and versions, rise together only in the order of the wall clock. */
+  boolean haveTwoOrders() {
+    return all.stream().anyMatch(each -> each.orderedPlaces(pattern.constraints()).length > 1);
+  }
+
   List<Screen> screens(Families families) {
     return screened.entrySet().stream()
         .map(each -> new Screen(pattern, families, each.getKey(), each.getValue()))

@@ -136,19 +136,19 @@ public final class VariableMatcher implements Matcher {
         pattern.looseAtoms().stream()
             .map(a -> pattern.termOf(a).process())
             .anyMatch(on -> on instanceof Glob || on instanceof AllBut);
-    order = new EventOrder(shard, watch.limits().hasSlack());
+    List<List<Atom>> gated = pattern.hasHolds() ? List.of() : Gate.atomsFor(pattern);
+    var lookups = new Lookups(pattern, plan, gated);
+    order = new EventOrder(shard, watch.limits().hasSlack() || lookups.haveTwoOrders());
     changes =
         new ChangeQueue(
             shard,
             new MergedEvents(shard, pattern.interests(), pattern.interestInSplits(), share, order));
     balance = new Balance(run, pattern.interests(), share);
 
-    List<List<Atom>> gated = pattern.hasHolds() ? List.of() : Gate.atomsFor(pattern);
     pattern.allAtoms().filter(Atom::negated).forEach(atom -> negated.set(atom.flag()));
     negated.and(flags);
     index = new KeyIndex(watch, plan, negated, !gated.isEmpty(), changes::through);
 
-    var lookups = new Lookups(pattern, plan, gated);
     families = new Families(watch, pattern, index, lookups.all());
     screening = new Screening(watch, index, families, share, lookups.screens(families));
     var context =
