@@ -11,6 +11,7 @@ import io.cutwatch.model.WatchSpec;
 import io.cutwatch.probe.scripted.ScriptedProbe;
 import io.cutwatch.watch.Rings;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -183,6 +184,23 @@ class RingsTest {
     run.sight(20 * SECOND, server);
     assertThat(rings(run)).singleElement().matches(ring -> ring.size() == length);
     assertThat(run.checker.effort()).isLessThan(1_000L * arcs);
+  }
+
+  @Test
+  void anArcUnderOnceCostsNoMoreWhenTenTimesAsManyHaveJoinedOneComponent() {
+    assertThat(effortOfARandomArc(30_000)).isLessThan(1.5 * effortOfARandomArc(3_000));
+  }
+
+  private static double effortOfARandomArc(int arcs) {
+    var run = new ScriptedRun(16 << 20, EVER);
+    ScriptedProbe server = run.openLive("w-1");
+    var random = new SplittableRandom(1);
+    for (int i = 0; i < arcs; i++) {
+      set(server, SECOND + i, random.nextInt(arcs / 3) + "," + random.nextInt(arcs / 3), true);
+    }
+    run.sight(20 * SECOND, server);
+    assertThat(run.detections).isNotEmpty();
+    return (double) run.checker.effort() / arcs;
   }
 
   @ParameterizedTest

@@ -49,6 +49,9 @@ final class Condensation {
 
   private final int fewArcs;
 
+  /** The heaviest vertex that has a ring, or NULL. Searches stop there, if they can. */
+  private long hub = NULL;
+
   Condensation(Shard shard, Arcs arcs) {
     scratch = shard.scratch();
     effort = shard.effort();
@@ -74,7 +77,13 @@ final class Condensation {
     graph.setEnd(arc, BACKWARD, tail);
     graph.setEnd(arc, FORWARD, head);
     if (order.label(tail) > order.label(head)) {
-      Reach reach = searchBetween(tail, head);
+      Reach reach = searchBetween(tail, head, hub);
+      if (hub != tail && hub != head && reach.has(hub)) {
+        if (mergesWithHub(arc, reach.direction)) {
+          return add(arc, names);
+        }
+        reach = searchBetween(tail, head, NULL);
+      }
       if (reach.has(tail) && reach.has(head)) {
         return close(arc, reach);
       }
@@ -132,10 +141,26 @@ final class Condensation {
 
   private void attach(long arc, int direction, long vertex) {
     graph.attach(arc, direction, vertex);
-    scratch.set(vertex + WEIGHT, scratch.get(vertex + WEIGHT) + 1);
+    scratch.set(vertex + WEIGHT, weight(vertex) + 1);
   }
 
-  private Reach searchBetween(long tail, long head) {
+  /**
+   * For an arc that leads to the hub in this direction. If it does in the other too, it closes a
+   * ring through the hub. That other side is then merged, as if the arc had an end at the hub.
+   */
+  private boolean mergesWithHub(long arc, int direction) {
+    long tail = direction == FORWARD ? graph.end(arc, BACKWARD) : hub;
+    long head = direction == FORWARD ? hub : graph.end(arc, FORWARD);
+    Reach reach = searchBetween(tail, head, NULL);
+    boolean merges = reach.has(tail) && reach.has(head);
+    if (merges) {
+      graph.setEnd(arc, direction, hub);
+      close(arc, reach);
+    }
+    return merges;
+  }
+
+  private Reach searchBetween(long tail, long head, long barrier) {
     long most = order.label(tail);
     long least = order.label(head);
     Reach.Filter isBetween =
@@ -143,7 +168,8 @@ final class Condensation {
           long label = order.label(graph.end(arc, direction));
           return least <= label && label <= most;
         };
-    return Reach.smaller(graph, tail, head, isBetween, v -> v == tail || v == head, effort);
+    LongPredicate stops = vertex -> vertex == tail || vertex == head || vertex == barrier;
+    return Reach.smaller(graph, tail, head, isBetween, stops, effort);
   }
 
   /** They keep their order among themselves. */
@@ -162,9 +188,7 @@ final class Condensation {
     boolean isFirst = component.vertices().stream().noneMatch(this::hasRing);
     long[] ring = isFirst ? component.shortestRing(arcs) : RingFinder.NO_RING;
     long anchor = graph.end(closer, Graph.opposite(reach.direction));
-    long heir =
-        Collections.max(
-            component.vertices(), Comparator.comparingLong(v -> scratch.get(v + WEIGHT)));
+    long heir = Collections.max(component.vertices(), Comparator.comparingLong(this::weight));
     moveBeyond(
         anchor, reach.vertices.stream().filter(v -> !component.has(v)).toList(), reach.direction);
     moveBeyond(anchor, heir == anchor ? List.of() : List.of(heir), reach.direction);
@@ -176,7 +200,12 @@ final class Condensation {
         bequeath(vertex, heir, BACKWARD);
       }
     }
+    hub = hub == NULL || component.has(hub) || weight(heir) > weight(hub) ? heir : hub;
     return ring;
+  }
+
+  private long weight(long vertex) {
+    return scratch.get(vertex + WEIGHT);
   }
 
   /** Those within the component become loops, which no search follows anywhere. */
@@ -189,12 +218,13 @@ final class Condensation {
   }
 
   void save(Saver out) {
-    graph.save(out);
+    graph.save(out.put(hub));
     order.save(out);
     crowded.save(out);
   }
 
   void load(Loader in) {
+    hub = in.nextLong();
     graph.load(in);
     order.load(in);
     crowded.load(in);
