@@ -153,49 +153,17 @@ public record CutEntry(
         null);
   }
 
+  public Copy copy() {
+    return new Copy(this);
+  }
+
   public CutEntry withClock(Map<String, Long> other, boolean isBound) {
-    return new CutEntry(
-        process,
-        history,
-        interval,
-        intervalIsBound,
-        from,
-        until,
-        other,
-        isBound,
-        open,
-        exited,
-        startMicros,
-        endMicros,
-        note,
-        unstamped,
-        values,
-        hold,
-        once,
-        inGroup);
+    return copy().clock(other, isBound).make();
   }
 
   /** The same interval, within the group or else as that of a watch of its own. */
   public CutEntry grouped(boolean isInGroup) {
-    return new CutEntry(
-        process,
-        history,
-        interval,
-        intervalIsBound,
-        from,
-        until,
-        clock,
-        clockIsBound,
-        open,
-        exited,
-        startMicros,
-        endMicros,
-        note,
-        unstamped,
-        values,
-        hold,
-        once,
-        isInGroup ? true : null);
+    return copy().inGroup(isInGroup).make();
   }
 
   public boolean standsInGroup() {
@@ -231,5 +199,99 @@ public record CutEntry(
     return process.endsWith(suffix)
         ? process.substring(0, process.length() - suffix.length())
         : process;
+  }
+
+  /** Makes an entry that is as another, but for what is set. */
+  public static final class Copy {
+    private final CutEntry of;
+    private long interval;
+    private boolean intervalIsBound;
+    private long from;
+    private long until;
+    private Map<String, Long> clock;
+    private boolean clockIsBound;
+    private boolean open;
+    private boolean exited;
+    private @Nullable Long startMicros;
+    private @Nullable Long endMicros;
+    private @Nullable String note;
+    private Map<String, Long> values;
+    private @Nullable Boolean inGroup;
+
+    private Copy(CutEntry of) {
+      this.of = of;
+      interval = of.interval;
+      intervalIsBound = of.intervalIsBound;
+      from = of.from;
+      until = of.until;
+      clock = of.clock;
+      clockIsBound = of.clockIsBound;
+      open = of.open;
+      exited = of.exited;
+      startMicros = of.startMicros;
+      endMicros = of.endMicros;
+      note = of.note;
+      values = of.values;
+      inGroup = of.inGroup;
+    }
+
+    public Copy interval(long number, boolean isBound) {
+      interval = number;
+      intervalIsBound = isBound;
+      return this;
+    }
+
+    public Copy start(long position, @Nullable Long micros, Map<String, Long> ofGauges) {
+      from = position;
+      startMicros = micros;
+      values = ofGauges;
+      return this;
+    }
+
+    public Copy end(long position, @Nullable Long micros, boolean isOpen, boolean hasExited) {
+      until = position;
+      endMicros = micros;
+      open = isOpen;
+      exited = hasExited;
+      return this;
+    }
+
+    public Copy clock(Map<String, Long> other, boolean isBound) {
+      clock = other;
+      clockIsBound = isBound;
+      return this;
+    }
+
+    public Copy note(@Nullable String text) {
+      note = text;
+      return this;
+    }
+
+    private Copy inGroup(boolean isInGroup) {
+      inGroup = isInGroup ? true : null;
+      return this;
+    }
+
+    public CutEntry make() {
+      return new CutEntry(
+          of.process,
+          of.history,
+          interval,
+          intervalIsBound,
+          from,
+          until,
+          clock,
+          clockIsBound,
+          open,
+          exited,
+          startMicros,
+          endMicros,
+          note,
+          of.unstamped,
+          values,
+          of.hold,
+          of.once,
+          inGroup);
+    }
   }
 }

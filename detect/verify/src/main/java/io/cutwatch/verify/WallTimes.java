@@ -370,26 +370,11 @@ final class WallTimes implements WallOverlap.Hosts {
   private CutEntry withEnd(StoredInterval interval) {
     CutEntry entry = interval.entry;
     StoredInterval.End end = interval.end();
-    return new CutEntry(
-        entry.process(),
-        entry.history(),
-        entry.interval(),
-        entry.intervalIsBound(),
-        entry.from(),
-        end.until(),
-        entry.clock(),
-        entry.clockIsBound(),
-        end.open(),
-        end.death() != null && interval.once == null,
-        entry.startMicros(),
+    Long endMicros =
         interval.once != null && end.open()
-            ? Math.max(end.aliveMicros(), Objects.requireNonNull(entry.endMicros()))
-            : aliveMicros(interval, end),
-        entry.note(),
-        entry.unstamped(),
-        entry.values(),
-        entry.hold(),
-        entry.once(),
-        entry.inGroup());
+            ? Long.valueOf(Math.max(end.aliveMicros(), Objects.requireNonNull(entry.endMicros())))
+            : aliveMicros(interval, end);
+    boolean exited = end.death() != null && interval.once == null;
+    return entry.copy().end(end.until(), endMicros, end.open(), exited).make();
   }
 }

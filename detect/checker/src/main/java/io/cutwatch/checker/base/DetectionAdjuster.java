@@ -61,25 +61,16 @@ public final class DetectionAdjuster {
               clock,
               cut.stream().filter(other -> !other.history().equals(entry.history())).toList());
     }
-    return new CutEntry(
-        entry.process(),
-        entry.history(),
-        Math.max(1, number), // A bound may have counted not even a forked child's birth.
-        (mayBeForgotten && cutoff.position() > 0) || mayBeNumberedTooLow(entry, part),
-        from,
-        entry.until(),
-        clock,
-        bound || (joined && !base.isEmpty()),
-        entry.open(),
-        entry.exited(),
-        startMicros,
-        entry.endMicros(),
-        note,
-        entry.unstamped(),
-        values,
-        entry.hold(),
-        entry.once(),
-        entry.inGroup());
+    return entry
+        .copy()
+        // A bound may have counted not even a forked child's birth.
+        .interval(
+            Math.max(1, number),
+            (mayBeForgotten && cutoff.position() > 0) || mayBeNumberedTooLow(entry, part))
+        .start(from, startMicros, values)
+        .clock(clock, bound || (joined && !base.isEmpty()))
+        .note(note)
+        .make();
   }
 
   /**

@@ -302,25 +302,11 @@ public final class CutInquiry extends Inquiry {
       boolean open,
       boolean exited,
       @Nullable Long endMicros) {
-    return new CutEntry(
-        entry.process(),
-        entry.history(),
-        entry.interval(),
-        entry.intervalIsBound(),
-        entry.from(),
-        until,
-        clock,
-        entry.clockIsBound(),
-        open,
-        exited,
-        entry.startMicros(),
-        endMicros,
-        entry.note(),
-        entry.unstamped(),
-        entry.values(),
-        entry.hold(),
-        entry.once(),
-        entry.inGroup());
+    return entry
+        .copy()
+        .end(until, endMicros, open, exited)
+        .clock(clock, entry.clockIsBound())
+        .make();
   }
 
   private void plan() {

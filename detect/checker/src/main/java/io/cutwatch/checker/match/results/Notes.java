@@ -42,24 +42,6 @@ public final class Notes {
     if (note != null && note.codePointCount(0, note.length()) > limit) {
       note = note.substring(0, note.offsetByCodePoints(0, limit)) + "...";
     }
-    return new CutEntry(
-        entry.process(),
-        entry.history(),
-        entry.interval(),
-        entry.intervalIsBound(),
-        entry.from(),
-        entry.until(),
-        entry.clock(),
-        entry.clockIsBound(),
-        entry.open(),
-        entry.exited(),
-        entry.startMicros(),
-        entry.endMicros(),
-        note,
-        entry.unstamped(),
-        entry.values(),
-        entry.hold(),
-        entry.once(),
-        entry.inGroup());
+    return entry.copy().note(note).make();
   }
 }
