@@ -18,7 +18,7 @@ records of its process that have yet to arrive. A second reader, who was a model
 
 **A third.** An open interval still did not wait if the cone only might have such records, by way of another process that was late too.
 With both hosts late, that was a false alarm. Open and closed intervals now share one rule for missing records. It was found by reading, and
-`aMatchWaitsForAnEndThatARelayMayHaveHeardOfFromALateProcess` failed before it.
+`aMatchWaitsForAnEndThatARelayMayHaveHeardOfFromALateProcess` failed before it. Another test has the case of a go-between that lost its records.
 
 **A limit.** A checker that has both intervals but not yet the signal reports the match. It then has the very records of
 [a run with no such signal](stamp-that-does-not-fit-false-alarm.md), whose match is real. A gap will not do, since it would

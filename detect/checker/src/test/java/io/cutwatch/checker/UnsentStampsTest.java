@@ -146,6 +146,28 @@ class UnsentStampsTest {
   }
 
   @Test
+  void anOpenIntervalIsNoMatchIfARelayMayHaveHeardOfItsEndThroughLostRecords() {
+    ScriptedProbe lossy = run.openLive("lossy");
+    ScriptedProbe relay = run.openLive("relay");
+    Hold hold = take(a);
+    run.sight(now, a);
+    at(a);
+    hold.close();
+    lossy.beginGap();
+    send(a, lossy);
+    send(lossy, relay);
+    lossy.endGap();
+    at(relay).sendLost();
+    takeTurn(b);
+    for (int tries = 0; tries < 20; tries++) {
+      run.sight(++now, lossy, relay, b);
+    }
+
+    assertThat(gapsAtTheEnd(relay, lossy)).map(Gap::process).contains("lossy");
+    assertThat(run.detections).isEmpty();
+  }
+
+  @Test
   void anOverlapInRealTimeDoesNotWaitForWhatARelayHasHeardFromALateProcess() {
     ScriptedProbe late = run.openLive("late");
     ScriptedProbe relay = run.openLive("relay");

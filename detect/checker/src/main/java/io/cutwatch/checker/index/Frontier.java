@@ -3,8 +3,6 @@ package io.cutwatch.checker.index;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
 import java.util.Arrays;
-import java.util.HashSet;
-import java.util.Set;
 import org.agrona.collections.IntArrayList;
 
 /** For each history, how far it has been read and how far the others have heard from it. */
@@ -22,8 +20,6 @@ public final class Frontier {
 
   /** The timelines that others have heard more from than has been read. */
   private final IntArrayList behind = new IntArrayList();
-
-  private final Set<Timeline> signallers = new HashSet<>();
 
   void add(int timeline) {
     if (timeline == known.length) {
@@ -43,17 +39,6 @@ public final class Frontier {
 
   void noteStamps(Timeline timeline) {
     direct[timeline.number()] = timeline.isDirect();
-  }
-
-  synchronized void noteSignals(Timeline timeline) {
-    if (!timeline.signals().isEmpty()) {
-      signallers.add(timeline);
-    }
-  }
-
-  /** Those that have {@link Signals}, in no order. Do not change it. */
-  public Set<Timeline> signallers() {
-    return signallers;
   }
 
   /** As {@link Timeline#isDirect}, with no cache miss on the timeline. */

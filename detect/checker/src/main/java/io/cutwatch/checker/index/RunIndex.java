@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -65,6 +66,7 @@ public final class RunIndex {
   private final ChangeLogs changes = new ChangeLogs(this, forCursors);
   private final List<Timeline> timelines = new ArrayList<>();
   private final List<Timeline> opened = new ArrayList<>();
+  private final Set<Timeline> signallers = new TreeSet<>(Timeline.BY_NAME);
   private final GlobMatches globMatches = new GlobMatches(opened);
 
   /** The same as {@link #timelines}. Taking one from a list would load it, to check its class. */
@@ -372,6 +374,17 @@ public final class RunIndex {
   synchronized void opened(Timeline timeline) {
     opened.add(timeline);
     byProcess.computeIfAbsent(timeline.process(), name -> new ArrayList<>(1)).add(timeline);
+  }
+
+  synchronized void noteSignals(Timeline timeline) {
+    if (!timeline.signals().isEmpty()) {
+      signallers.add(timeline);
+    }
+  }
+
+  /** Those that have {@link Signals}, by name. Do not change it. */
+  public Set<Timeline> signallers() {
+    return signallers;
   }
 
   public GlobMatches globMatches() {

@@ -28,6 +28,7 @@ import io.cutwatch.history.Provenance;
 import io.cutwatch.model.Clocks;
 import io.cutwatch.model.Clocks.Distance;
 import io.cutwatch.model.HistoryIds;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,10 @@ import org.jspecify.annotations.Nullable;
  * process name once its first record has been read. Times are Lamport times.
  */
 public final class Timeline extends IndexedRecords {
+  /** The same on every checker, whichever history appeared first. */
+  public static final Comparator<Timeline> BY_NAME =
+      Comparator.comparing(Timeline::process).thenComparingLong(Timeline::history);
+
   private final Breaks breaks;
   private final Signals signals;
   private final KeySpelling keySpelling = new KeySpelling();
@@ -106,7 +111,7 @@ public final class Timeline extends IndexedRecords {
       }
       case SIGNAL -> {
         signals.add(record.time(), record.wall(), record.argument());
-        run.frontier().noteSignals(this);
+        run.noteSignals(this);
       }
       case UNSTAMPED -> unstamped += record.argument();
       case RAISED_TWICE -> raisedTwice.add(flags.flag((int) record.argument()), record.count());
@@ -421,7 +426,7 @@ public final class Timeline extends IndexedRecords {
     breaks.load(in);
     signals.load(in);
     keySpelling.load(in);
-    run.frontier().noteSignals(this);
+    run.noteSignals(this);
     run.frontier().noteStamps(this);
   }
 }

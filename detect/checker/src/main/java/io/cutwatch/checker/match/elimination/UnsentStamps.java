@@ -31,14 +31,13 @@ final class UnsentStamps implements Hazard {
   @Override
   public List<Obstacle> examine(Heads heads) {
     List<Obstacle> found = new ArrayList<>();
-    Set<Timeline> signallers = watch.run().frontier().signallers();
+    Set<Timeline> signallers = watch.run().signallers();
     for (Intervals head : heads.parts()) {
       TimedPoint signal = signalAfter(head);
       if (signal != null && !realTime.outlasts(signal, heads.timedStarts())) {
         found.add(obstacleOf(head, heads));
       } else if (!signallers.isEmpty() && mayEndBeforeAStart(head, heads)) {
         signallers.stream()
-            .sorted(LeastBinding.BY_NAME)
             .filter(relay -> relay != head.timeline())
             .map(relay -> obstacleAt(relay, head, heads))
             .filter(Objects::nonNull)

@@ -21,8 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Of the bindings that give one instance, picks the first by name, so that all checkers agree. */
 public final class LeastBinding {
-  public static final Comparator<Timeline> BY_NAME =
-      Comparator.comparing(Timeline::process).thenComparingLong(Timeline::history);
+  public static final Comparator<Timeline> BY_NAME = Timeline.BY_NAME;
 
   /** Many interchangeable variables could make the search long; any binding is still right. */
   private static final int MAX_TRIES = 20_000;
