@@ -8,7 +8,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.UUID;
 import java.util.stream.IntStream;
 import javax.tools.ToolProvider;
 import org.junit.jupiter.api.BeforeAll;
@@ -26,6 +25,22 @@ class RecipesIT {
   private static final Recipe PAGE = new Recipe("recipes.md");
   private static final Path PROGRAM =
       Path.of("../../examples/recipes/Recipes.java").toAbsolutePath();
+
+  /** The recipes of 0.5.0 name their probes so. */
+  private static final String FACTS_OF_TWO_REPLICAS =
+      """
+      import io.cutwatch.probe.*;
+
+      class Facts {
+        public static void main(String[] arguments) {
+          for (int replica = 1; replica <= 2; replica++) {
+            try (Probe facts = Probe.open("facts-r" + replica + "-" + java.util.UUID.randomUUID())) {
+              facts.keyedFlag("committed").set(Key.of(7, replica), true);
+            }
+          }
+        }
+      }
+      """;
 
   @TempDir static Path classes;
   @TempDir Path directory;
@@ -104,26 +119,15 @@ class RecipesIT {
 
   @Test
   void aBugAmongProbesWithUuidsInTheirNamesIsTheSameBugTheNextNight() throws Exception {
-    Path watches = directory.resolve("watches.yaml");
-    Files.writeString(watches, PAGE.blocks("yaml").get(names().indexOf("fencing")));
-    String first = Outcome.of("check", aNight(), "--watches", watches, "--json").expect(1).out();
-    Path baseline = Files.writeString(directory.resolve("first.json"), first);
+    Files.writeString(directory.resolve("Facts.java"), FACTS_OF_TWO_REPLICAS);
+    String watches = "diverged: committed[$index,$x]@$a AND committed[$index,$y]@$b AND $x != $y";
+    String first = runLive(watches, "--json -- java Facts.java").expect(1).out();
+    Files.writeString(directory.resolve("first.json"), first);
 
-    JsonNode second =
-        Outcome.of("check", aNight(), "--watches", watches, "--json", "--baseline", baseline)
-            .json();
+    JsonNode second = runLive(watches, "--json --baseline first.json -- java Facts.java").json();
 
     assertThat(second.get("baseline").findValuesAsText("gone_count")).containsOnly("0");
     assertThat(second.get("baseline").findValuesAsText("new_count")).containsOnly("0");
-  }
-
-  /** The recipes of 0.5.0 name their probes so. */
-  private Path aNight() throws IOException {
-    return Files.write(
-        directory.resolve("trace.jsonl"),
-        List.of(
-            fact("facts-a-" + UUID.randomUUID(), "accepted", 2, 1),
-            fact("facts-b-" + UUID.randomUUID(), "accepted", 1, 2)));
   }
 
   @Test
@@ -162,9 +166,13 @@ class RecipesIT {
   }
 
   private Outcome run(String watches, String arguments) throws Exception {
+    return runLive(watches, "-- java Recipes " + arguments);
+  }
+
+  private Outcome runLive(String watches, String arguments) throws Exception {
     Files.writeString(directory.resolve("watches.yaml"), watches);
     ProcessBuilder shell =
-        Recipe.shell(directory, "cutwatch run --watches watches.yaml -- java Recipes " + arguments);
+        Recipe.shell(directory, "cutwatch run --watches watches.yaml " + arguments);
     shell.environment().put("CLASSPATH", classes + ":" + System.getProperty("java.class.path"));
     return Running.toEnd(shell, directory);
   }

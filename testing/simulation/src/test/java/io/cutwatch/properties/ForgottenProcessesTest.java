@@ -26,22 +26,22 @@ class ForgottenProcessesTest {
 
   @Test
   void wholeHistoriesGiveTrueAnswersAndCounts() {
-    check(48, ForgottenProcessesTest::jobs, Set.of());
+    check(100, ForgottenProcessesTest::jobs, Set.of());
     assertThat(forgotten.sum()).isGreaterThan(200);
     assertThat(verdictsWithNoGap.sum()).isGreaterThan(10);
   }
 
   @Test
   void lossesAndDoubtsThatForgottenJobsPassedOnStillCount() {
-    check(18, ForgottenProcessesTest::jobs, EnumSet.allOf(Fault.class));
-    check(18, ForgottenProcessesTest::jobs, Set.of(Fault.BAD_STAMP));
-    check(18, ForgottenProcessesTest::jobs, Set.of(Fault.SPOOL_FULL, Fault.SPOOL_FREED));
+    check(36, ForgottenProcessesTest::jobs, EnumSet.allOf(Fault.class));
+    check(36, ForgottenProcessesTest::jobs, Set.of(Fault.BAD_STAMP));
+    check(36, ForgottenProcessesTest::jobs, Set.of(Fault.SPOOL_FULL, Fault.SPOOL_FREED));
     assertThat(forgotten.sum()).isGreaterThan(100);
   }
 
   @Test
   void outagesStayTrueWhenOtherJobsAreForgotten() {
-    check(18, seed -> WithOutages.watching(jobs(seed), seed, 10), Set.of());
+    check(36, seed -> WithOutages.watching(jobs(seed), seed, 10), Set.of());
     assertThat(forgotten.sum()).isGreaterThan(10);
   }
 

@@ -12,7 +12,7 @@ import java.util.Set;
 record Rechecking(
     Set<List<String>> committed,
     Findings ledger,
-    Map<List<String>, List<List<Long>>> found,
+    Map<List<String>, Detection> found,
     Map<String, Conclusion> conclusions)
     implements Findings {
   @Override
@@ -37,7 +37,7 @@ record Rechecking(
 
   @Override
   public void detected(String watch, Detection detection) {
-    found.putIfAbsent(List.of(watch, detection.instance()), intervalsOf(detection));
+    found.putIfAbsent(List.of(watch, detection.instance()), detection);
   }
 
   @Override

@@ -24,16 +24,15 @@ import io.cutwatch.model.HistoryIds;
 import io.cutwatch.model.RollCall;
 import io.cutwatch.model.RunFacts;
 import io.cutwatch.model.Share;
-import io.cutwatch.model.TermCount;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.oracle.Scenario;
 import io.cutwatch.properties.Recording.History;
 import io.cutwatch.verify.StoredRun;
 import io.cutwatch.verify.Verifier;
-import io.cutwatch.watch.Condition;
 import io.cutwatch.watch.ConditionParser;
 import io.cutwatch.watch.Term;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -310,11 +309,11 @@ final class TrimmingHost implements Findings {
     fresh
         .found()
         .forEach(
-            (instance, cut) -> {
-              assertThat(cuts).containsKey(instance);
-              if (!showsAnyChoice(instance.get(0))) {
-                assertThat(cuts.get(instance)).as("the cut of %s", instance).isEqualTo(cut);
-              }
+            (instance, theirs) -> {
+              assertThat(reports).containsKey(instance);
+              assertThat(uniquePartOf(instance.get(0), reports.get(instance)))
+                  .as("the cut of %s", instance)
+                  .isEqualTo(uniquePartOf(instance.get(0), theirs));
             });
     fresh
         .conclusions()
@@ -322,16 +321,22 @@ final class TrimmingHost implements Findings {
             (watch, theirs) -> {
               Conclusion ours = conclusions.get(watch).get(shares.get(share).index());
               assertThat(gaps(ours)).as("the gaps of %s", watch).isEqualTo(gaps(theirs));
-              assertThat(held(ours)).as("the terms of %s", watch).isEqualTo(held(theirs));
+              assertThatCountsAgree(ours, theirs, checkers.get(share).isOutdated());
             });
   }
 
-  /** With ONCE, a cut has the namesakes and the members of a count that had come by then. */
-  private boolean showsAnyChoice(String watch) {
-    Condition condition = ConditionParser.parse(watches.get(watch).spec().condition());
-    return condition.hasOnce()
-        && (condition.terms().stream().anyMatch(Term::counts)
-            || Runs.roster(recording).size() < recording.histories().size());
+  /** A term with ONCE shows the namesakes and the members of its count that had come by then. */
+  private List<List<Long>> uniquePartOf(String watch, Detection found) {
+    List<Term> terms = ConditionParser.parse(watches.get(watch).spec().condition()).terms();
+    boolean counts = terms.stream().anyMatch(term -> term.once() && term.counts());
+    List<String> names = recording.histories().stream().map(Recording.History::name).toList();
+    return found.cut().stream()
+        .filter(
+            entry ->
+                entry.once() == null
+                    || !(counts || Collections.frequency(names, entry.processName()) > 1))
+        .map(entry -> List.of(entry.interval(), entry.from()))
+        .toList();
   }
 
   /**
@@ -347,11 +352,18 @@ final class TrimmingHost implements Findings {
   }
 
   /** A late watch counts a forgotten process only on a checker that still has it. */
-  private List<Long> held(Conclusion conclusion) {
-    return conclusion.terms().stream()
-        .filter(term -> !term.heldIsBound() || base.generation() == 0)
-        .map(TermCount::held)
-        .toList();
+  private static void assertThatCountsAgree(Conclusion ours, Conclusion fresh, boolean hasMore) {
+    assertThat(ours.terms())
+        .as("the terms of %s", ours.watch())
+        .zipSatisfy(
+            fresh.terms(),
+            (own, theirs) -> {
+              if (hasMore && theirs.heldIsBound()) {
+                assertThat(own.held()).isGreaterThanOrEqualTo(theirs.held());
+              } else {
+                assertThat(own.held()).isEqualTo(theirs.held());
+              }
+            });
   }
 
   /** One for each share. */
