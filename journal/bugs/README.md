@@ -221,6 +221,7 @@ their file names.
 - [The agent missed the opening and the refusal of a connection](agent-opening-false-alarm.md)
 - [The count of a term had processes that the term leaves out](all-counts-off-roster.md)
 - [Thousands of `ALL` watches could not be added to a large roster in time](all-globs-time-out-start.md)
+- [`ALL ONCE` gave up on namesakes, and its gap did not say why](all-once-and-rival-namesakes.md)
 - [Any user of the machine could control a cluster that had no credential](another-user-controls-cluster.md)
 - [Every port spoke TLS 1.2 too](api-accepts-tls-1.2.md)
 - [No Maven project could use the archive's jars](archive-jars-fail-in-maven.md)

@@ -65,6 +65,9 @@ public record Gap(
   /** Begins the reason of the gap of a run in which two histories have one id. */
   public static final String OF_A_COLLISION = "two processes drew the same id";
 
+  public static final String OF_RIVAL_RISES =
+      "under ALL ONCE, processes that share a name left a choice of intervals that was not searched";
+
   /** The reason for bytes that were confirmed, and that every store has lost since. */
   public static final String OF_VANISHED_HISTORY = "no node has a part of this history";
 

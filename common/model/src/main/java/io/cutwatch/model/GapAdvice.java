@@ -183,6 +183,9 @@ final class GapAdvice {
               "Keep each process's spool directory across its restarts, or give each start a name"
                   + " of its own."),
           rule(
+              Gap.OF_RIVAL_RISES,
+              "Give each process a name of its own, or keep the terms without ONCE on one process."),
+          rule(
               "a match was too large to store",
               "The condition did hold. To see where, watch fewer processes at once, or give them shorter names."),
           rule("[0-9]+ further gaps", "These are like the gaps that are listed. Mend those first."),

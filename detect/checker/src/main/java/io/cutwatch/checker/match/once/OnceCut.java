@@ -8,6 +8,7 @@ import io.cutwatch.checker.match.elimination.Obstacle;
 import io.cutwatch.checker.match.elimination.WatchContext;
 import io.cutwatch.checker.match.keys.TrackedIntervals;
 import io.cutwatch.checker.match.pattern.Instance;
+import io.cutwatch.checker.match.results.Flaw;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -235,7 +236,7 @@ public final class OnceCut {
       lacking = true;
       // Only ALL ONCE can have several, if namesakes have each raised its flag.
       if (!guilty.isEmpty()) {
-        watch.skippedCandidate();
+        watch.note(Flaw.RIVAL_RISES);
       }
       return false;
     }

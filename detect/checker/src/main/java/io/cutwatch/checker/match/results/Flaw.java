@@ -6,6 +6,7 @@ import io.cutwatch.model.Gap;
 public enum Flaw {
   OVERSIZED("a match was too large to store"),
   MERGED_NAMESAKES("too many separate processes share names to report each combination"),
+  RIVAL_RISES(Gap.OF_RIVAL_RISES),
   UNNAMED_KEY("a key was held twice, but an earlier release trimmed its text"),
   UNORDERED_KEY(Gap.ofKey(Gap.WHOLE_RUN, "a key that was trimmed", null).reason()),
   LATE_ARC("an arc came after history of its time had been trimmed"),
