@@ -22,6 +22,7 @@ import io.cutwatch.checker.match.pattern.Pattern;
 import io.cutwatch.checker.match.retention.TrimBounds;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
+import io.cutwatch.history.HistoryFormat;
 import io.cutwatch.model.Insight;
 import java.util.ArrayList;
 import java.util.List;
@@ -255,7 +256,7 @@ public final class FixedMatcher implements Matcher {
       Timeline other = starved != null ? starved.timeline() : elimination.awaited();
       if (!elimination.isUnprovable(parts)) {
         bounds.keepHeads(parts, StreamedIntervals::hasHead, watch, other);
-        bounds.keepSignsOfLife(parts.stream().map(Intervals::timeline).toList(), watch.limits());
+        bounds.keepSignsOfLife(parts.stream().map(Intervals::timeline).toList(), watch.limits(), HistoryFormat.NO_WALL);
       }
     }
     return true;

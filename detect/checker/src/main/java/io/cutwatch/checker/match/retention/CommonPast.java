@@ -79,6 +79,10 @@ public final class CommonPast {
   private @Nullable Timeline slowest;
   private long point;
   private long startWall;
+
+  /** As that, but also for the instances that wait. */
+  private long undecidedFromWall;
+
   private int turns;
 
   public CommonPast(
@@ -113,6 +117,7 @@ public final class CommonPast {
       slowest = pivot;
       point = seen(pivot);
       startWall = sources.stream().mapToLong(this::nextStartWall).min().orElseThrow();
+      undecidedFromWall = parties.stream().mapToLong(this::undecidedFrom).min().orElseThrow();
       unlimitedParties.addAll(parties);
       wider = bounds.pivots().searches().stream().filter(this::canGoBy).findFirst().orElse(null);
       if (wider == null) {
@@ -167,7 +172,7 @@ public final class CommonPast {
     } else if (!unlimitedParties.isEmpty()) {
       limit(unlimitedParties.remove());
     } else {
-      bounds.keepSignsOfLife(parties, watch.limits());
+      bounds.keepSignsOfLife(parties, watch.limits(), undecidedFromWall);
       if (wider == null) {
         bounds.pivots().remember(this);
       }
@@ -278,6 +283,18 @@ public final class CommonPast {
       return HistoryFormat.NO_WALL;
     }
     return seen == source.known() ? source.latestWall() : watch.limits().wallAt(source, seen);
+  }
+
+  /** Call before any party is limited, while the bounds keep only what is unseen or waits. */
+  private long undecidedFrom(Timeline party) {
+    long kept = bounds.through(party);
+    if (kept < seen(party)) {
+      return mayGoBack(party, kept) ? HistoryFormat.NO_WALL : watch.limits().wallAt(party, kept);
+    }
+    long next = sources.contains(party) ? nextStartWall(party) : Long.MAX_VALUE;
+    return next == party.latestWall() && seen(party) == party.known()
+        ? party.lastAliveWall()
+        : next;
   }
 
   /** An outage that begins a life goes back to a fall, which may be long before what was seen. */

@@ -160,23 +160,26 @@ public final class TrimBounds {
    * A process that heard of an event was alive then, but a base keeps no receives. So the cut must
    * not pass the moment at which any of these was last seen alive, in case it died just after. Call
    * this once all else has been kept.
+   *
+   * @param undecidedFromWall no start that the watch has yet to try is earlier, or NO_WALL
    */
-  public void keepSignsOfLife(List<Timeline> parties, WallLimits limits) {
+  public void keepSignsOfLife(List<Timeline> parties, WallLimits limits, long undecidedFromWall) {
+    ToLongFunction<Timeline> lastSeen = party -> lastSeen(party, limits, undecidedFromWall);
     Timeline unseen =
         parties.stream()
             .filter(party -> !party.isScripted() && !isGone(party))
-            .min(Comparator.comparingLong(this::lastSeen))
+            .min(Comparator.comparingLong(lastSeen))
             .orElse(null);
     long seen =
         unseen == null
             ? Long.MAX_VALUE
-            : run.clocks().earliest(lastSeen(unseen), 0, Distance.APART);
+            : run.clocks().earliest(lastSeen.applyAsLong(unseen), 0, Distance.APART);
     if (unseen == null
         || !(limits.hasSlack() || limits.whileAlive() || limits.mayBeBeforeSince(seen))) {
       return;
     }
     // In a breach that moment is known only to be after its start, however long it lasts.
-    boolean inBreach = seen < lastSeen(unseen) - run.clocks().toleranceMicros();
+    boolean inBreach = seen < lastSeen.applyAsLong(unseen) - run.clocks().toleranceMicros();
     Map<Timeline, Long> heard = inBreach ? heardByAll(parties) : Map.of();
     for (Timeline party : parties) {
       keepFor(unseen, party, Math.max(lastTimeBy(party, seen), heard.getOrDefault(party, 0L) - 1));
@@ -210,9 +213,19 @@ public final class TrimBounds {
     return heard;
   }
 
-  /** Before the first end of a life that is still kept. */
-  private long lastSeen(Timeline process) {
-    long split = process.breaks().nextSplit(through(process));
+  /**
+   * Before the first end of a life that is still kept. A restart does not bring back a life that no
+   * start has been able to match for as long as it takes to give a process up.
+   */
+  private long lastSeen(Timeline process, WallLimits limits, long undecidedFromWall) {
+    long time = through(process);
+    while (process.breaks().nextRestart(time) != Breaks.NEVER
+        && undecidedFromWall > goneAfterMicros
+        && limits.isPast(
+            limits.deadlineOfLife(process, time), undecidedFromWall - goneAfterMicros)) {
+      time = process.breaks().nextRestart(time);
+    }
+    long split = process.breaks().nextSplit(time);
     return split == Breaks.NEVER ? process.lastAliveWall() : process.lastAliveBefore(split);
   }
 
