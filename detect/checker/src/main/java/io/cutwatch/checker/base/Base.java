@@ -456,6 +456,15 @@ public final class Base {
     return hasWholeCounts() && !entriesOf(condition).isEmpty();
   }
 
+  /** Whether its preludes and counts are those for just these conditions. */
+  boolean wasMadeFor(List<Condition> conditions) {
+    return hasWholeCounts() && byCondition().keySet().equals(Set.copyOf(conditions));
+  }
+
+  Contents.@Nullable HistoryEntry entry(long history) {
+    return histories.get(history);
+  }
+
   /** Does now what would hold up the checker that first goes by this base. */
   public Base prepared() {
     byCondition();

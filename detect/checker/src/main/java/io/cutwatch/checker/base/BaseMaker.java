@@ -133,7 +133,7 @@ public final class BaseMaker {
       if (leaving.contains(history)) {
         keepsFirstNews &= !cut.leaveOutNewsOf(history);
       } else if (cut.bytes(history) > 0) {
-        var entry = preludeMaker.condense(history, out);
+        var entry = preludeMaker.write(history, out);
         histories.put(history, entry);
         droppedTables |= !entry.tables().keySet().containsAll(parent.tables(history).keySet());
       }

@@ -26,6 +26,7 @@ import java.util.TreeMap;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the largest cut within some limits that has the sending of each message it receives. No
@@ -91,8 +92,11 @@ final class ConsistentCut implements Cut {
     lengths.forEach(
         (history, length) -> {
           long limit = Math.max(spare.applyAsLong(history), parent.cutoff(history).time());
-          edges.put(
-              history, new Edge(history, length, bufferBytes, limit, parent.length(history, 0)));
+          var edge = new Edge(history, length, bufferBytes, limit, parent.length(history, 0));
+          if (preludesAreWhole && length > 0 && length == edge.preludeBytes) {
+            edge.stopAt(parent.cutoff(history));
+          }
+          edges.put(history, edge);
         });
     named.putAll(edges);
     complete();
@@ -100,6 +104,7 @@ final class ConsistentCut implements Cut {
 
   private void complete() {
     List<Edge> moving = new ArrayList<>(edges.values());
+    moving.removeIf(edge -> edge.stopped);
     for (boolean moved = true; moved; moving.removeIf(edge -> edge.stopped)) {
       moved = false;
       for (Edge edge : moving) {
@@ -162,7 +167,7 @@ final class ConsistentCut implements Cut {
     Map<String, Long> since = new LinkedHashMap<>();
     for (Edge edge : edges.values()) {
       if (!edge.stopped && edge.sender().exhausted) {
-        since.merge(edge.sender().name, edge.replay.record.wall(), Math::min);
+        since.merge(edge.sender().describe(), edge.replay.record.wall(), Math::min);
       }
     }
     return since.entrySet().stream()
@@ -187,7 +192,8 @@ final class ConsistentCut implements Cut {
 
     final long limit;
     final long preludeBytes;
-    String name;
+    final long history;
+    @Nullable String name;
     long bytes;
     long time;
     boolean isLost;
@@ -211,9 +217,22 @@ final class ConsistentCut implements Cut {
       this.preludeBytes = preludeBytes;
       opener =
           () -> new Replay(source, history, length, new byte[(int) Math.min(length, bufferBytes)]);
-      name = "history " + HistoryIds.format(history);
+      this.history = history;
       isLost = lost.contains(history);
       exhausted = length == 0;
+    }
+
+    /** For a history that is all prelude, which need not be read. */
+    void stopAt(Cutoff end) {
+      name = end.process();
+      bytes = preludeBytes;
+      time = end.time();
+      exhausted = true;
+      stopped = true;
+    }
+
+    String describe() {
+      return name == null ? "history " + HistoryIds.format(history) : name;
     }
 
     Edge sender() {

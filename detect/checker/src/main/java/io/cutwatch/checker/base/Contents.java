@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.LongSupplier;
-import java.util.stream.Collectors;
 import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -74,12 +73,12 @@ record Contents(
       @Nullable FirstHolds firstHolds,
       PartCounts partCounts) {
     HistoryEntry {
-      // Most histories have the same shapes.
-      tables =
-          tables.entrySet().stream()
-              .collect(
-                  Collectors.toUnmodifiableMap(
-                      table -> table.getKey().intern(), Map.Entry::getValue));
+      tables = Map.copyOf(tables);
+    }
+
+    HistoryEntry at(long offset) {
+      return new HistoryEntry(
+          cutoff, offset, preludeBytes, tables, omitted, abridged, firstHolds, partCounts);
     }
 
     /** Another's last event follows its own, and its counts are gone. */
@@ -167,9 +166,11 @@ record Contents(
     Map<Long, FormatOneTable> formatOne = new HashMap<>();
     LongSupplier table = version == 1 ? () -> formatOneTable(in, base, formatOne) : in::number;
     Map<Long, HistoryEntry> histories = new LinkedHashMap<>();
+    // Most histories have the same flags and shapes.
     Map<FlagKind, FlagKind> flags = new HashMap<>();
+    Map<String, String> shapes = new HashMap<>();
     for (int left = in.count(); left > 0; left--) {
-      HistoryEntry history = history(in, table, version, flags);
+      HistoryEntry history = history(in, table, version, flags, shapes);
       histories.put(history.cutoff().history(), history);
     }
     Map<String, WatchEntry> watches = new LinkedHashMap<>();
@@ -245,7 +246,7 @@ record Contents(
   }
 
   private static HistoryEntry history(
-      Unpacking in, LongSupplier table, long version, Map<FlagKind, FlagKind> flags) {
+      Unpacking in, LongSupplier table, long version, Map<FlagKind, FlagKind> flags, Map<String, String> shapes) {
     var cutoff =
         new Cutoff(
             in.number(),
@@ -259,7 +260,7 @@ record Contents(
     int preludeBytes = in.count();
     Map<String, Long> tables = new HashMap<>();
     for (int left = in.count(); left > 0; left--) {
-      tables.put(in.text(), table.getAsLong());
+      tables.put(shapes.computeIfAbsent(in.text(), same -> same), table.getAsLong());
     }
     long[] omitted = new long[version < 3 ? 0 : in.count()];
     Arrays.setAll(omitted, index -> in.number());

@@ -8,6 +8,7 @@ import io.cutwatch.watch.Condition;
 import io.cutwatch.watch.ConditionParser;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -17,12 +18,15 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.Collectors;
+import org.agrona.collections.Hashing;
 
 /**
  * All that a base has of the processes that its run has forgotten. It has a bound, however many
  * they are. See journal/forgetting-processes.md.
  */
 public final class Forgotten {
+  private static final int FILTER_BITS = 16 * ForgottenIds.KEPT;
+
   static final Forgotten NOBODY = new Forgotten(0, 0, NO_WALL, 0, NO_WALL, List.of(), Map.of());
 
   /** What they add to one term of a watch. */
@@ -45,6 +49,9 @@ public final class Forgotten {
   private final long unnamedThroughWall;
   private final List<Batch> batches;
 
+  /** A base asks of every peer of every history, and this spares most of them the searches. */
+  private final BitSet filter = new BitSet();
+
   /** By the text of a watch's condition, for each of its recorded terms. */
   private final Map<String, List<Totals>> totals;
 
@@ -64,6 +71,7 @@ public final class Forgotten {
     this.bytes = bytes;
     this.unnamedThroughWall = unnamedThroughWall;
     this.batches = batches;
+    batches.forEach(batch -> Arrays.stream(batch.ids).forEach(id -> filter.set(bitOf(id))));
     this.totals = totals;
     totals.forEach((text, own) -> totalsByCondition.put(ConditionParser.parse(text), own));
   }
@@ -92,6 +100,10 @@ public final class Forgotten {
         newTotals);
   }
 
+  private static int bitOf(long history) {
+    return Math.floorMod(Hashing.hash(history), FILTER_BITS);
+  }
+
   private static long hashOf(String process) {
     UUID digest = UUID.nameUUIDFromBytes(process.getBytes(UTF_8));
     return digest.getMostSignificantBits() ^ digest.getLeastSignificantBits();
@@ -108,6 +120,9 @@ public final class Forgotten {
 
   /** Whether it is among the latest, whose ids are kept. */
   public boolean has(long history) {
+    if (!filter.get(bitOf(history))) {
+      return false;
+    }
     for (Batch batch : batches) {
       if (Arrays.binarySearch(batch.ids, history) >= 0) {
         return true;

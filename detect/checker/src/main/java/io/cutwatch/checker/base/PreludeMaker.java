@@ -43,6 +43,12 @@ final class PreludeMaker {
   private final @Nullable Set<String> roster;
   private final Map<Condition, Map<Term, TermKeys>> keys = new HashMap<>();
 
+  /** A history that has not grown, as most that have ended, can then keep its prelude. */
+  private final boolean wantsTheSame;
+
+  /** By the text of each shape met so far: {@link PartShape#mayBeForgotten}. */
+  private final Map<String, Boolean> forgettableByShape = new HashMap<>();
+
   /** {@code source} has the parent's preludes. */
   PreludeMaker(
       Base parent,
@@ -57,6 +63,8 @@ final class PreludeMaker {
     this.counts = counts;
     this.parent = parent;
     this.source = source;
+    wantsTheSame =
+        parent.wasMadeFor(conditions) && forgotten.generation() == parent.generation();
     List<Condition> derived = oneForEachListOfTerms(conditions.stream());
     this.conditions = new ByProcess(derived);
     countedBefore =
@@ -126,8 +134,31 @@ final class PreludeMaker {
     return condition.terms().stream().map(term -> own.getOrDefault(term, new TermKeys())).toList();
   }
 
-  /** Condenses the history's part of the cut into {@code out}. */
-  Contents.HistoryEntry condense(long history, Output out) {
+  /** Writes the prelude of the history's part of the cut. */
+  Contents.HistoryEntry write(long history, Output out) {
+    Contents.HistoryEntry old = parent.entry(history);
+    if (wantsTheSame
+        && old != null
+        && cut.bytes(history) == old.preludeBytes()
+        && old.abridged() != null
+        && forgettableByShape.keySet().containsAll(old.tables().keySet())) {
+      byte[] prelude = parent.prelude(history);
+      // The counts must hear of the keys that are still held.
+      if (!Replay.raisesAKey(prelude)) {
+        old.tables()
+            .forEach(
+                (shape, table) ->
+                    counts.keep(
+                        history, table, Objects.requireNonNull(forgettableByShape.get(shape))));
+        long offset = out.offset();
+        out.write(prelude);
+        return old.at(offset);
+      }
+    }
+    return condense(history, out);
+  }
+
+  private Contents.HistoryEntry condense(long history, Output out) {
     var replay = new Replay(source, history, cut.bytes(history), buffer);
     replay.limit(parent.length(history, 0), cut.lastTime(history));
     var prelude = new Prelude(replay, wanted, cut.newsOfSuspects(history));
@@ -221,6 +252,7 @@ final class PreludeMaker {
       for (Condition condition : conditions.about(process)) {
         PartShape.of(condition, process).forEach(shape -> shapes.putIfAbsent(shape.text(), shape));
       }
+      shapes.forEach((text, shape) -> forgettableByShape.put(text, shape.mayBeForgotten()));
       numbers = new HashMap<>(parent.tables(history));
       numbers.keySet().retainAll(shapes.keySet());
       numbers.forEach(

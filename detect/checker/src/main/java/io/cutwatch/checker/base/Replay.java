@@ -81,6 +81,16 @@ final class Replay {
     return replay.flags;
   }
 
+  static boolean raisesAKey(byte[] bytes) {
+    var record = new HistoryDecoder();
+    record.feed(bytes, 0, bytes.length);
+    int type = record.next();
+    while (type != RAISE_KEY && type != HistoryDecoder.INCOMPLETE) {
+      type = record.next();
+    }
+    return type == RAISE_KEY;
+  }
+
   /** Beyond this offset, the history ends before the first record that is later than the time. */
   void limit(long fromOffset, long time) {
     limitedFrom = fromOffset;
