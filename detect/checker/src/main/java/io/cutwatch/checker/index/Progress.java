@@ -39,6 +39,7 @@ final class Progress {
       counts.reach(words[at + READ], words[at + TRIED]);
       run.frontier().readThrough(timeline, state.known());
       run.tables().mirror(timeline);
+      run.upheavals().grew(timeline);
     }
   }
 }

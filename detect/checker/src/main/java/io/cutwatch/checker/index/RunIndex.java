@@ -58,6 +58,7 @@ public final class RunIndex {
   private final Marks noMarks;
   private final FarBlocks farBlocks = new FarBlocks(this);
   private final EndedPeers endedPeers = new EndedPeers();
+  private final Upheavals upheavals;
   private final FlagNames flagNames = new FlagNames();
   private final Frontier frontier;
   private final HeapAllowance forCursors = new HeapAllowance();
@@ -119,6 +120,7 @@ public final class RunIndex {
   public RunIndex(
       Base base, HistorySource source, Scratch scratch, long memoryBytes, Thresholds thresholds) {
     this.thresholds = thresholds;
+    upheavals = new Upheavals(this);
     trimming = new Trimming(this, base);
     forgottenPeers = new ForgottenPeers(trimming::base);
     store = source;
@@ -591,6 +593,10 @@ public final class RunIndex {
 
   FarBlocks farBlocks() {
     return farBlocks;
+  }
+
+  public Upheavals upheavals() {
+    return upheavals;
   }
 
   EndedPeers endedPeers() {

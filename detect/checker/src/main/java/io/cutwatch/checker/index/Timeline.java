@@ -43,12 +43,14 @@ public final class Timeline extends IndexedRecords {
   public static final Comparator<Timeline> BY_NAME =
       Comparator.comparing(Timeline::process).thenComparingLong(Timeline::history);
 
+  private static final Provenance UNKNOWN_HOST = Provenance.named("");
+
   private final Breaks breaks;
   private final Signals signals;
   private final KeySpelling keySpelling = new KeySpelling();
 
   private String process = "";
-  private Provenance provenance = Provenance.named("");
+  private Provenance provenance = UNKNOWN_HOST;
   private boolean scripted;
   private boolean ended;
 
@@ -145,7 +147,9 @@ public final class Timeline extends IndexedRecords {
     setEnded(false);
   }
 
+  /** Every split calls this too, and so does a load. */
   private void setEnded(boolean now) {
+    run.upheavals().endedOrSplit(number(), now);
     if (ended != now) {
       ended = now;
       run.countEnded(now ? 1 : -1);

@@ -26,6 +26,7 @@ public final class Participants {
 
   // By timeline. The answer changes only when a process declares a flag.
   private final BitSet included = new BitSet();
+  private final BitSet unraised = new BitSet();
   private final BitSet refused = new BitSet();
   private final Int2IntHashMap declaredWhenAsked = new Int2IntHashMap(-1);
 
@@ -117,7 +118,9 @@ public final class Participants {
     }
     int declared = process.declaredFlags();
     if (declaredWhenAsked.put(number, declared) != declared) {
-      included.set(number, !of(process).isEmpty());
+      List<List<Term>> parts = of(process);
+      included.set(number, !parts.isEmpty());
+      unraised.set(number, parts.stream().anyMatch(Participants::holdsUnraised));
     }
     return included.get(number);
   }
@@ -129,7 +132,7 @@ public final class Participants {
 
   /** Whether the process has a part that holds with no flag raised. */
   boolean holdsUnraised(Timeline process) {
-    return of(process).stream().anyMatch(Participants::holdsUnraised);
+    return includes(process) && unraised.get(process.number());
   }
 
   private static boolean holdsUnraised(List<Term> part) {
@@ -143,6 +146,17 @@ public final class Participants {
     return lasting != null
         && condition.terms().stream().allMatch(Term::once)
         && endMicros < run.clocks().earliest(startMicros, lasting, Distance.APART);
+  }
+
+  /** Quicker than a look at its {@link #raisedFlags}, and true whenever it has raised one. */
+  boolean hasRaisedAny(Timeline process) {
+    for (Term term : condition.terms()) {
+      int flag = run.flagNames().find(term.flag(), term.key() != null);
+      if (!term.negated() && process.changeCount(flag, true) > 0) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** The flags that the process's parts need raised. */

@@ -224,6 +224,9 @@ final class Strangers {
     if (participants.holdsUnraised(process)) {
       return nextBirth(process, after);
     }
+    if (!participants.hasRaisedAny(process)) {
+      return NO_START;
+    }
     List<Integer> flags = new ArrayList<>(participants.raisedFlags(process));
     flags.removeIf(flag -> latecomers.hasWhole(process, flag));
     if (flags.stream().allMatch(flag -> process.changeCount(flag, true) == 0)) {

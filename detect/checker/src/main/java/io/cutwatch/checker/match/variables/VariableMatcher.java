@@ -7,6 +7,7 @@ import io.cutwatch.checker.index.Breaks;
 import io.cutwatch.checker.index.Effort;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
+import io.cutwatch.checker.index.Upheavals;
 import io.cutwatch.checker.index.Watermark;
 import io.cutwatch.checker.match.changes.Change;
 import io.cutwatch.checker.match.changes.ChangeQueue;
@@ -102,7 +103,8 @@ public final class VariableMatcher implements Matcher {
    */
   private long[] splitsSeen = {};
 
-  private final TakenDeaths deaths = new TakenDeaths();
+  private final TakenDeaths deaths;
+  private final Upheavals.Agenda splits;
 
   /** The only instance, if there are no variables. */
   private @Nullable Instance only;
@@ -127,6 +129,8 @@ public final class VariableMatcher implements Matcher {
     this.watch = watch;
     this.pattern = pattern;
     run = watch.run();
+    deaths = new TakenDeaths(run);
+    splits = run.upheavals().agenda(process -> firstUnseenSplit(process) != Breaks.NEVER);
     Shard shard = watch.shard();
     effort = shard.effort();
     JoinPlan plan = new JoinPlan(pattern, pattern.hasHolds() ? List.of() : pattern.triggers());
@@ -302,7 +306,7 @@ public final class VariableMatcher implements Matcher {
         && (once == null || !once.hasAnyDue())
         && processesSeen == run.opened().size()
         && untakenDeaths().isEmpty()
-        && !(proposer.wantsSplits() && run.opened().stream().anyMatch(p -> nextSplit(p) > 0));
+        && !(proposer.wantsSplits() && splits.due().stream().anyMatch(p -> nextSplit(p) > 0));
   }
 
   /** This and the next three return false if they leave a newcomer under way. */
@@ -319,7 +323,7 @@ public final class VariableMatcher implements Matcher {
 
   /** Splits are taken separately: a process that has raised none of the flags has no changes. */
   private boolean takeSplits() {
-    for (Timeline process : proposer.wantsSplits() ? run.opened() : List.<Timeline>of()) {
+    for (Timeline process : proposer.wantsSplits() ? splits.due() : List.<Timeline>of()) {
       for (long time = nextSplit(process); time > 0; time = nextSplit(process)) {
         splitsSeen[process.number()] = time;
         if (restarts.needsNoMore(process, time)) {
@@ -386,7 +390,7 @@ public final class VariableMatcher implements Matcher {
   }
 
   private List<Timeline> untakenDeaths() {
-    return watch.limits().seesDeaths() ? deaths.untaken(run, changes::through) : List.of();
+    return watch.limits().seesDeaths() ? deaths.untaken(changes::through) : List.of();
   }
 
   private void wakeWaiters(Timeline process, int flag) {
@@ -398,11 +402,15 @@ public final class VariableMatcher implements Matcher {
 
   /** 0 if all that the index has passed were proposed. */
   private long nextSplit(Timeline process) {
+    long time = firstUnseenSplit(process);
+    return time != Breaks.NEVER && time <= changes.through(process) ? time : 0;
+  }
+
+  private long firstUnseenSplit(Timeline process) {
     if (process.number() >= splitsSeen.length) {
       splitsSeen = Arrays.copyOf(splitsSeen, run.all().size());
     }
-    long time = process.breaks().nextSplit(splitsSeen[process.number()]);
-    return time != Breaks.NEVER && time <= changes.through(process) ? time : 0;
+    return process.breaks().nextSplit(splitsSeen[process.number()]);
   }
 
   private boolean takeChanges() {
