@@ -60,7 +60,8 @@ public final class Insights {
 
   /** As {@link Peer#explainAll}. */
   public List<Peer.Explained> answerAll(Job job, List<Long> detections) {
-    long deadlineNanos = Threads.nanoTime() + Question.PATIENCE.toNanos();
+    long askedNanos = Threads.nanoTime();
+    long deadlineNanos = askedNanos + Question.PATIENCE.toNanos();
     Threads.await(ledger.barrier(), Question.PATIENCE);
     Map<Long, Function<CheckSession, @Nullable Inquiry>> inquiries = new HashMap<>();
     for (long detection : detections) {
@@ -70,12 +71,17 @@ public final class Insights {
     var series =
         new QuestionSeries(
             detections, next -> checker.ask(Objects.requireNonNull(inquiries.get(next))));
+    CompletableFuture<Void> all = series.start();
     try {
-      await(series.start(), deadlineNanos);
+        // A question that is withdrawn starts from nothing next time, and so might never end.
+        await(series.firstAnswer(), askedNanos + Question.PATIENCE_FOR_EVIDENCE.toNanos());
+        await(all, deadlineNanos);
     } catch (UnavailableException e) {
       if (series.answersSoFar().isEmpty()) {
         throw e;
       }
+    } finally {
+      all.cancel(false);
     }
     return series.answersSoFar();
   }

@@ -19,6 +19,7 @@ final class QuestionSeries {
   private final LongFunction<CompletableFuture<Insight>> ask;
   private final List<Explained> answers = new CopyOnWriteArrayList<>();
   private final CompletableFuture<Void> end = new CompletableFuture<>();
+  private final CompletableFuture<Void> first = new CompletableFuture<>();
 
   QuestionSeries(List<Long> detections, LongFunction<CompletableFuture<Insight>> ask) {
     this.detections = detections;
@@ -29,6 +30,11 @@ final class QuestionSeries {
   CompletableFuture<Void> start() {
     askNext();
     return end;
+  }
+
+  /** It fails if the series does before that. */
+  CompletableFuture<Void> firstAnswer() {
+    return first.acceptEither(end, either -> {});
   }
 
   List<Explained> answersSoFar() {
@@ -53,6 +59,7 @@ final class QuestionSeries {
   private void take(long detection, @Nullable Insight insight, @Nullable Throwable failure) {
     if (failure == null || failure instanceof BadInputException) {
       answers.add(new Explained(detection, insight));
+      first.complete(null);
       askNext();
     } else {
       end.completeExceptionally(failure);

@@ -117,7 +117,7 @@ public interface Peer {
 
   /**
    * As {@link #explain}, for each of these detections in turn. It answers for as many as it has
-   * time for, and throws if that is none.
+   * time for, waits longer for the first, and throws if that is none.
    */
   List<Explained> explainAll(Job job, List<Long> detections);
 

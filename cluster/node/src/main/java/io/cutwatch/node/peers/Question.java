@@ -18,6 +18,9 @@ public record Question(String run, @Nullable String watch, long detection, List<
   /** Less than a client waits. A checker that is opening goes on, for the client's next try. */
   public static final Duration PATIENCE = Duration.ofSeconds(6);
 
+  /** For a series' first answer. A busy checker gives a question one slice for each long step. */
+  public static final Duration PATIENCE_FOR_EVIDENCE = Duration.ofSeconds(60);
+
   public Question {
     if (processes.size() > Excerpt.MAX_DETAILED) {
       throw new BadInputException(

@@ -50,7 +50,7 @@ public final class RemotePeer implements Peer, SnapshotSource {
   public List<Explained> explainAll(Job job, List<Long> detections) {
     String numbers = detections.stream().map(String::valueOf).collect(Collectors.joining(","));
     String target = job.target("/peer/explain-all", "detections", numbers);
-    return List.of(get(Explained[].class, target, Question.PATIENCE.plus(SILENCE)));
+    return List.of(get(Explained[].class, target, Question.PATIENCE_FOR_EVIDENCE.plus(SILENCE)));
   }
 
   @Override

@@ -43,6 +43,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.locks.Lock;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Verifies and explains the detections whose history is about to go, and commits both. */
 final class EvidenceTaker {
@@ -67,13 +68,18 @@ final class EvidenceTaker {
 
   private static final int READ_PER_FREED = 8;
 
+  /** What has been verified is explained for so long after the deadline. */
+  private static final long EXPLAINING_NANOS = Duration.ofMinutes(1).toNanos();
+
   private final Retainer.Parts parts;
   private final HistorySource histories;
   private final Map<Identity, Verification> verified;
   private final LedgerView ledger;
   private final Run run;
   private final Retention retention;
+  private final long deadlineNanos;
   private long usedBytes;
+  private @Nullable Long keptBytes;
 
   /** A sequence number alone means another detection once a run of the same name is made again. */
   record Identity(long sequence, int bytesHash) {
@@ -84,13 +90,18 @@ final class EvidenceTaker {
 
   private record Verified(Choice choice, Verification result) {}
 
-  /** {@code verified} has the detections that earlier tries have verified, and gets more. */
+  /**
+   * {@code verified} has the detections that earlier tries have verified, and gets more. After the
+   * deadline, a large run gets evidence only of each watch's first detection.
+   */
   EvidenceTaker(
       Retainer.Parts parts,
       HistorySource histories,
       Map<Identity, Verification> verified,
       Run run,
-      Retention retention) {
+      Retention retention,
+      long deadlineNanos) {
+    this.deadlineNanos = deadlineNanos;
     this.verified = verified;
     this.histories = histories;
     this.parts = parts;
@@ -127,7 +138,7 @@ final class EvidenceTaker {
     List<Choice> batch = new ArrayList<>();
     long bytes = 0;
     for (Choice choice : chosen) {
-      if (isDue(choice)) {
+      if (isDue(choice) && !isTooLate(choice, 0)) {
         batch.add(choice);
         bytes += choice.detection().bytes().length;
       }
@@ -163,12 +174,27 @@ final class EvidenceTaker {
   }
 
   private boolean freesEnough(List<StoredBase> dropped, StoredBase trimmedTo) {
-    long trimmed = bytesInCut(retention.oldest());
-    long confirmed =
-        parts.debugger().histories(run.name()).stream().mapToLong(StoredHistory::length).sum();
-    return isWorthAPass(
-        bytesInCut(trimmedTo) - trimmed + dropped.stream().mapToLong(StoredBase::bytes).sum(),
-        confirmed - trimmed);
+    long freed = bytesInCut(trimmedTo) - bytesInCut(retention.oldest());
+    return isWorthAPass(freed + dropped.stream().mapToLong(StoredBase::bytes).sum(), keptBytes());
+  }
+
+  private long keptBytes() {
+    if (keptBytes == null) {
+      keptBytes =
+          parts.debugger().histories(run.name()).stream().mapToLong(StoredHistory::length).sum()
+              - bytesInCut(retention.oldest());
+    }
+    return keptBytes;
+  }
+
+  /**
+   * The later a trim is, the more its passes read, so one that has fallen behind would never catch
+   * up.
+   */
+  private boolean isTooLate(Choice choice, long laterNanos) {
+    return choice.earlier() > 0
+        && parts.scheduler().nanoTime() - deadlineNanos >= laterNanos
+        && keptBytes() > SLIGHT_BYTES;
   }
 
   private long bytesInCut(StoredBase base) {
@@ -205,7 +231,7 @@ final class EvidenceTaker {
             .collect(Collectors.toCollection(ArrayList::new));
     while (!left.isEmpty()) {
       List<Verified> next = left.subList(0, Math.min(PER_CALL, left.size()));
-      next.removeIf(each -> !isDue(each.choice()));
+      next.removeIf(each -> !isDue(each.choice()) || isTooLate(each.choice(), EXPLAINING_NANOS));
       if (!next.isEmpty()) {
         List<Explained> answers = explain(next);
         keep(next, answers);

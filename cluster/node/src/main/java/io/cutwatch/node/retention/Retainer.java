@@ -71,7 +71,11 @@ public final class Retainer implements Agent, AutoCloseable {
   private final Parts parts;
   private final BaseAges ages;
   private final Map<String, RunRetainer> runs = new ConcurrentHashMap<>();
-  private final Lock turn = new ReentrantLock(true);
+
+  // A base does not wait for evidence, which can take minutes: checkers free nothing until it is made.
+  private final Lock baseTurn = new ReentrantLock(true);
+  private final Lock evidenceTurn = new ReentrantLock(true);
+
   private long reviewNanos = LEAST_REVIEW_NANOS;
   private volatile boolean closed;
 
@@ -121,7 +125,7 @@ public final class Retainer implements Agent, AutoCloseable {
               run.name(),
               name ->
                   new RunRetainer(
-                      parts, task -> parts.background().execute(() -> attempt(task)), turn, ages));
+                      parts, task -> parts.background().execute(() -> attempt(task)), baseTurn, evidenceTurn, ages));
       attempt(() -> own.review(run, Objects.requireNonNull(run.retention()), steadyMicros));
     }
   }

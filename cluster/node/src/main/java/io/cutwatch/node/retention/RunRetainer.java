@@ -35,7 +35,7 @@ final class RunRetainer {
   private Map<Long, Long> starts = Map.of();
   private long generation;
 
-  RunRetainer(Retainer.Parts parts, Executor background, Lock turn, BaseAges ages) {
+  RunRetainer(Retainer.Parts parts, Executor background, Lock baseTurn, Lock evidenceTurn, BaseAges ages) {
     this.ages = ages;
     this.parts = parts;
     reluctance = parts.scheduler().random().nextDouble(0.5, 0.75);
@@ -43,8 +43,8 @@ final class RunRetainer {
     claims = new Claims(parts.ledger());
     pauser = new Pauser(parts, background);
     activity = new Activity(parts);
-    bases = new BaseTries(parts, background, turn, claims, activity);
-    trims = new Trims(parts, background, turn, claims, activity);
+    bases = new BaseTries(parts, background, baseTurn, claims, activity);
+    trims = new Trims(parts, background, evidenceTurn, claims, activity);
   }
 
   /** {@code nowMicros} is by the steady clock. */

@@ -36,6 +36,9 @@ final class Trims {
   /** After failures for so long, a trim goes ahead if it may be what frees a full disk. */
   private static final long EVIDENCE_PATIENCE_MICROS = 120_000_000;
 
+  /** Evidence may put a trim off by the retention, and by so much more. */
+  private static final long EVIDENCE_GRACE_MICROS = 60_000_000;
+
   private static final long FULL_SOON_SECONDS = 300;
 
   private final Retainer.Parts parts;
@@ -125,10 +128,11 @@ final class Trims {
     takingEvidence = true;
     takingSinceMicros = nowMicros;
     activity.advanced();
+    long deadlineMicros = dueMicros(dated) + retainMicros + EVIDENCE_GRACE_MICROS;
     background.execute(
         () -> {
           try {
-            if (takeEvidence(run, retention, expired, nowMicros)) {
+            if (takeEvidence(run, retention, expired, nowMicros, deadlineMicros)) {
               commitTrim(run, expired, lastClaimant);
             } else {
               passedOver = expired.number();
@@ -137,6 +141,17 @@ final class Trims {
             takingEvidence = false;
           }
         });
+  }
+
+  /** When the first base expired whose trim was not put off on purpose. */
+  private long dueMicros(Retention dated) {
+    long done = Math.max(dated.oldest().number(), passedOver);
+    return dated.bases().stream()
+            .filter(base -> base.number() > done)
+            .findFirst()
+            .orElse(dated.newest())
+            .madeMicros()
+        + 1_000 * dated.retainMillis();
   }
 
   boolean isWorking(Retention retention) {
@@ -159,9 +174,9 @@ final class Trims {
   }
 
   /** Returns whether to trim. */
-  private boolean takeEvidence(Run run, Retention retention, StoredBase expired, long nowMicros) {
+  private boolean takeEvidence(Run run, Retention retention, StoredBase expired, long nowMicros, long deadlineMicros) {
     try {
-      return new EvidenceTaker(parts, activity.historiesOf(run), verified, run, retention)
+      return new EvidenceTaker(parts, activity.historiesOf(run), verified, run, retention, 1_000 * deadlineMicros)
           .takeBefore(expired, passedOver, turn);
     } catch (RuntimeException e) {
       claims.reopen();
@@ -177,7 +192,10 @@ final class Trims {
               Objects.requireNonNull(parts.ledger().view().retention(run.name())).evidenceBytes(),
               sinceMicros,
               new Needs.Hold(reason, retention.oldest().madeMicros()));
-      if (nowMicros - sinceMicros < EVIDENCE_PATIENCE_MICROS || !isADiskFilling()) {
+      // A node that restarts loses its count of failures, but not the ages of the bases.
+      boolean mayWait =
+          nowMicros - Math.min(sinceMicros, deadlineMicros) < EVIDENCE_PATIENCE_MICROS;
+      if (mayWait || !isADiskFilling()) {
         throw e;
       }
       LOG.log(Level.WARNING, "Run {0} is trimmed, though {1}", run.name(), reason);

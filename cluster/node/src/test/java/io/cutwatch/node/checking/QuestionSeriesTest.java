@@ -40,6 +40,24 @@ class QuestionSeriesTest {
   }
 
   @Test
+  void givingUpTheWaitForItsFirstAnswerWithdrawsNothing() {
+    series.firstAnswer().cancel(false);
+    CompletableFuture<Void> first = series.firstAnswer();
+    assertThat(first).isNotDone();
+    asked.get(0).complete(INSIGHT);
+
+    assertThat(first).isCompleted();
+    assertThat(end).isNotDone();
+  }
+
+  @Test
+  void aFailureBeforeAnyAnswerEndsTheWaitForTheFirst() {
+    asked.get(0).completeExceptionally(new UnavailableException("no store"));
+
+    assertThat(series.firstAnswer()).isCompletedExceptionally();
+  }
+
+  @Test
   void cancellingWithdrawsTheRest() {
     end.cancel(false);
 

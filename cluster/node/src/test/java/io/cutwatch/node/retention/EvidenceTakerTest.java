@@ -51,6 +51,7 @@ import java.lang.reflect.Proxy;
 import java.net.ServerSocket;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -189,21 +190,25 @@ class EvidenceTakerTest {
 
   @Test
   void aRefutedDetectionStopsTheTrim() {
+    keepEvidenceOfTheFirst("refuted");
+
+    assertThatThrownBy(this::take).hasMessage("detection 1 is refuted: why");
+  }
+
+  private void keepEvidenceOfTheFirst(String outcome) {
     Explanation live = parts.debugger().explainDetection("r", 1, List.of());
     Detection first = live.detection().detection();
-    var refuted =
+    var evidence =
         new Evidence(
             1,
             2,
-            "refuted",
+            outcome,
             "why",
             first.instance(),
             DetectionCodec.encode(first),
             live.excerpt(),
             null);
-    commit(new Command.KeepEvidence("r", 1, Codec.encode(refuted)));
-
-    assertThatThrownBy(this::take).hasMessage("detection 1 is refuted: why");
+    commit(new Command.KeepEvidence("r", 1, Codec.encode(evidence)));
   }
 
   @ParameterizedTest
@@ -234,6 +239,31 @@ class EvidenceTakerTest {
 
     for (long millis :
         new long[] {0, RETAIN_MILLIS, RETAIN_MILLIS + 119_000, RETAIN_MILLIS + 120_000}) {
+      assertThat(real.view().run("r").retention().oldest().number()).isZero();
+      answers.put("nanoTime", 1_000_000 * millis);
+      retainer.step(0);
+    }
+
+    assertThat(real.view().run("r").retention().oldest().number()).isEqualTo(trims ? 1 : 0);
+  }
+
+  /** Its stores claim more history than they can give, so no pass over it ends. */
+  @ParameterizedTest
+  @CsvSource({"129, true", "127, false"})
+  void aLargeRunWhoseTrimIsLongOverdueGoesOnWithEvidenceOfFirstDetectionsAlone(
+      long keptMebibytes, boolean trims, @TempDir Path root) {
+    keepEvidenceOfTheFirst("verified");
+    host.close(); // A checker could not read this base.
+    commit(new Command.PutBasePiece("r", 1, 0, new byte[1]));
+    commit(new Command.CommitBase("r", 1, 0, 1, 2, List.of()));
+    answers.put("histories", List.of(new Peer.Held(1, "a", keptMebibytes << 20, 0)));
+    answers.put("read", new byte[0]);
+    answers.put("explainAll", "no checker answers");
+    answers.put("nanoTime", 0L);
+    var retainer = new Retainer(parts, root.resolve("ages"));
+
+    long deadline = 2 * RETAIN_MILLIS + 60_000;
+    for (long millis : new long[] {0, deadline - 1_000, deadline}) {
       assertThat(real.view().run("r").retention().oldest().number()).isZero();
       answers.put("nanoTime", 1_000_000 * millis);
       retainer.step(0);
@@ -277,8 +307,9 @@ class EvidenceTakerTest {
   }
 
   private void take(Run run) {
+    long deadlineNanos = parts.scheduler().nanoTime() + Duration.ofHours(1).toNanos();
     taker = Thread.currentThread();
-    var evidence = new EvidenceTaker(parts, parts.historiesOf("r"), verified, run, run.retention());
+    var evidence = new EvidenceTaker(parts, parts.historiesOf("r"), verified, run, run.retention(), deadlineNanos);
     var base = new Retention.StoredBase(1, 1, 2, run.watch("w").id(), DETECTIONS);
     assertThat(evidence.takeBefore(base, 0, new ReentrantLock())).isTrue();
     taker = null;
