@@ -64,7 +64,16 @@ The target is 1.5. Three more forms ran once, for 4 s, on an earlier build whose
 that is the comparing of keys' parts. In that run `unpaid` took 820 and `stuck` 953, and `stuck-anywhere` gave up at the
 finish, when it made an instance of every job that was still waiting. It no longer does.
 
-Age is bounded only by counted effort, in `EveryFormEffortTest`. No live run at the full rate, and no long one with a
+**What a base costs.** Twenty scripted processes marked 125,000 new keys between bases, under `ONCE paid[$k]@$a AND ONCE paid[$k]@$b`. This is one run, of thread CPU on a crowded machine.
+
+| keys so far | 250,000 | 500,000 | 1,000,000 | 2,000,000 |
+| --- | --- | --- | --- | --- |
+| MB of the base | 5.0 | 10.1 | 20.3 | 40.8 |
+| s to make it | 0.21 | 0.33 | 0.64 | 1.35 |
+
+Without `ONCE`, a base took 2 MB and about 0.1 s throughout, and 10 MB when it merged counts. So the fleet's 37,500 keys a second would make bases of 2.7 GB after an hour.
+
+Age is otherwise bounded only by counted effort, in `EveryFormEffortTest`. No live run at the full rate, and no long one with a
 retention, has had a watch with `ONCE`.
 
 ## How it was tested

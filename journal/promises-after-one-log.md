@@ -44,7 +44,7 @@ detection, and none lacked one without a gap.
   were restarts. On one eager node with a retention of 2 s, a plain lock watch kept 22 to 31 KB throughout. With `WHILE ALIVE` or
   `WITHIN 0ms` it went from 57 to 204 KB in a minute, and the hold aged as fast as time passed. With 20 names it was flat, and so it was with a new name for each job. On the
   usual build the cut moved about 8 s in over five minutes. The likely cause is `TrimBounds.keepSignsOfLife`: a process that has come back is
-  not gone, so its first death pins the cut, however old. Some such process is always back. This is open.
+  not gone, so its first death pins the cut, however old. Some such process is always back. That has since been [mended](bugs/reused-names-stop-trimming.md).
 - The count of a `NOT ONCE` term left out forgotten processes, and was not marked as a bound. That is mended.
 - At 35,000 histories, 11 of 33 stacks of the checker were looking for new deaths, and 8 were reporting progress. Each `status` walks
   all histories under the ledger's lock. For outages, `verify` fetches histories one by one, and had not ended after four minutes.

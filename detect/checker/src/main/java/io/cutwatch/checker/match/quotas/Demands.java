@@ -107,7 +107,6 @@ final class Demands {
   }
 
   private List<Timeline> membersOf(Glob glob) {
-    return members.computeIfAbsent(
-        glob, first -> run.opened().stream().filter(each -> glob.matches(each.process())).toList());
+    return members.computeIfAbsent(glob, first -> List.copyOf(run.globMatches().of(glob)));
   }
 }
