@@ -572,6 +572,7 @@ their file names.
 - [A shipper could not retire from very many runs](retire-request-outgrows-frame.md)
 - [A named host with no shipper kept a dead node from leaving](retired-host-blocks-leave.md)
 - [A reused request key changed another project's run](reused-key-changes-another-teams-run.md)
+- [Processes that came back under old names all but stopped trimming](reused-names-stop-trimming.md)
 - [An export or a wait outlasted a revocation](revoked-credential-keeps-reading.md)
 - [A revoked shipper's history got in through a node that was cut off](revoked-shipper-through-cut-node.md)
 - [A change was made whose body came after the revocation](revoked-upload-still-changes.md)
@@ -608,6 +609,7 @@ their file names.
 - [Nodes whose clocks differ stopped trimming, or trimmed too soon](skewed-nodes-stop-trimming.md)
 - [A slewed timekeeper compared nothing, which counted as agreement](slewing-blinds-the-clock-check.md)
 - [Slow backups of a cluster with observers cannot be restored](slow-backups-cannot-be-restored.md)
+- [Slow evidence stopped bases and trims, and filled the disks](slow-evidence-fills-disks.md)
 - [An overlap during a re-arming's commit was reported twice](slow-rearming-reports-twice.md)
 - [An idle host's slow clock held up every live outage](slow-spare-host-hides-outages.md)
 - [Viewers that stopped reading starved the main port](slow-viewers-starve-main-port.md)

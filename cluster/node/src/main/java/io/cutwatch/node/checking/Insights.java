@@ -73,9 +73,9 @@ public final class Insights {
             detections, next -> checker.ask(Objects.requireNonNull(inquiries.get(next))));
     CompletableFuture<Void> all = series.start();
     try {
-        // A question that is withdrawn starts from nothing next time, and so might never end.
-        await(series.firstAnswer(), askedNanos + Question.PATIENCE_FOR_EVIDENCE.toNanos());
-        await(all, deadlineNanos);
+      // A question that is withdrawn starts from nothing next time, and so might never end.
+      await(series.firstAnswer(), askedNanos + Question.PATIENCE_FOR_EVIDENCE.toNanos());
+      await(all, deadlineNanos);
     } catch (UnavailableException e) {
       if (series.answersSoFar().isEmpty()) {
         throw e;

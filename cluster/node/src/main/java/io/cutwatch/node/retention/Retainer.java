@@ -72,7 +72,8 @@ public final class Retainer implements Agent, AutoCloseable {
   private final BaseAges ages;
   private final Map<String, RunRetainer> runs = new ConcurrentHashMap<>();
 
-  // A base does not wait for evidence, which can take minutes: checkers free nothing until it is made.
+  // A base does not wait for evidence, which can take minutes: checkers free nothing until it is
+  // made.
   private final Lock baseTurn = new ReentrantLock(true);
   private final Lock evidenceTurn = new ReentrantLock(true);
 
@@ -125,7 +126,11 @@ public final class Retainer implements Agent, AutoCloseable {
               run.name(),
               name ->
                   new RunRetainer(
-                      parts, task -> parts.background().execute(() -> attempt(task)), baseTurn, evidenceTurn, ages));
+                      parts,
+                      task -> parts.background().execute(() -> attempt(task)),
+                      baseTurn,
+                      evidenceTurn,
+                      ages));
       attempt(() -> own.review(run, Objects.requireNonNull(run.retention()), steadyMicros));
     }
   }

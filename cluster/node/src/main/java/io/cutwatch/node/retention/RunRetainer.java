@@ -35,7 +35,8 @@ final class RunRetainer {
   private Map<Long, Long> starts = Map.of();
   private long generation;
 
-  RunRetainer(Retainer.Parts parts, Executor background, Lock baseTurn, Lock evidenceTurn, BaseAges ages) {
+  RunRetainer(
+      Retainer.Parts parts, Executor background, Lock baseTurn, Lock evidenceTurn, BaseAges ages) {
     this.ages = ages;
     this.parts = parts;
     reluctance = parts.scheduler().random().nextDouble(0.5, 0.75);

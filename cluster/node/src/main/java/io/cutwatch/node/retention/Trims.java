@@ -174,9 +174,11 @@ final class Trims {
   }
 
   /** Returns whether to trim. */
-  private boolean takeEvidence(Run run, Retention retention, StoredBase expired, long nowMicros, long deadlineMicros) {
+  private boolean takeEvidence(
+      Run run, Retention retention, StoredBase expired, long nowMicros, long deadlineMicros) {
     try {
-      return new EvidenceTaker(parts, activity.historiesOf(run), verified, run, retention, 1_000 * deadlineMicros)
+      return new EvidenceTaker(
+              parts, activity.historiesOf(run), verified, run, retention, 1_000 * deadlineMicros)
           .takeBefore(expired, passedOver, turn);
     } catch (RuntimeException e) {
       claims.reopen();

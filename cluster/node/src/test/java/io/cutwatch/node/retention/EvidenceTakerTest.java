@@ -309,7 +309,9 @@ class EvidenceTakerTest {
   private void take(Run run) {
     long deadlineNanos = parts.scheduler().nanoTime() + Duration.ofHours(1).toNanos();
     taker = Thread.currentThread();
-    var evidence = new EvidenceTaker(parts, parts.historiesOf("r"), verified, run, run.retention(), deadlineNanos);
+    var evidence =
+        new EvidenceTaker(
+            parts, parts.historiesOf("r"), verified, run, run.retention(), deadlineNanos);
     var base = new Retention.StoredBase(1, 1, 2, run.watch("w").id(), DETECTIONS);
     assertThat(evidence.takeBefore(base, 0, new ReentrantLock())).isTrue();
     taker = null;

@@ -246,7 +246,11 @@ record Contents(
   }
 
   private static HistoryEntry history(
-      Unpacking in, LongSupplier table, long version, Map<FlagKind, FlagKind> flags, Map<String, String> shapes) {
+      Unpacking in,
+      LongSupplier table,
+      long version,
+      Map<FlagKind, FlagKind> flags,
+      Map<String, String> shapes) {
     var cutoff =
         new Cutoff(
             in.number(),

@@ -63,8 +63,7 @@ final class PreludeMaker {
     this.counts = counts;
     this.parent = parent;
     this.source = source;
-    wantsTheSame =
-        parent.wasMadeFor(conditions) && forgotten.generation() == parent.generation();
+    wantsTheSame = parent.wasMadeFor(conditions) && forgotten.generation() == parent.generation();
     List<Condition> derived = oneForEachListOfTerms(conditions.stream());
     this.conditions = new ByProcess(derived);
     countedBefore =

@@ -256,7 +256,10 @@ public final class FixedMatcher implements Matcher {
       Timeline other = starved != null ? starved.timeline() : elimination.awaited();
       if (!elimination.isUnprovable(parts)) {
         bounds.keepHeads(parts, StreamedIntervals::hasHead, watch, other);
-        bounds.keepSignsOfLife(parts.stream().map(Intervals::timeline).toList(), watch.limits(), HistoryFormat.NO_WALL);
+        bounds.keepSignsOfLife(
+            parts.stream().map(Intervals::timeline).toList(),
+            watch.limits(),
+            HistoryFormat.NO_WALL);
       }
     }
     return true;
