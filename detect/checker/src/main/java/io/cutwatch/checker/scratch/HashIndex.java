@@ -132,12 +132,8 @@ public final class HashIndex {
   }
 
   public void save(Saver out) {
-    save(table, out.put(size).put(used).put(removedBelow).put(oldSlotsMoved));
-    save(old, out);
-  }
-
-  private static void save(@Nullable HashTable saved, Saver out) {
-    out.put(saved == null ? 0 : saved.bits).put(saved == null ? NULL : saved.address);
+    HashTable.save(table, out.put(size).put(used).put(removedBelow).put(oldSlotsMoved));
+    HashTable.save(old, out);
   }
 
   public void load(Loader in) {
@@ -145,11 +141,7 @@ public final class HashIndex {
     used = in.nextLong();
     removedBelow = in.nextLong();
     oldSlotsMoved = in.nextLong();
-    table = loadTable(in.nextInt(), in.nextLong());
-    old = loadTable(in.nextInt(), in.nextLong());
-  }
-
-  private @Nullable HashTable loadTable(int bits, long address) {
-    return address == NULL ? null : new HashTable(scratch, bits, address, this);
+    table = HashTable.load(in, scratch, this);
+    old = HashTable.load(in, scratch, this);
   }
 }

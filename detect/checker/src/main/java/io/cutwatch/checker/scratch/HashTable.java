@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
  * One size of a {@link HashIndex}: slots of a hash and a value, in the order of the hash's top
  * bits.
  *
- * <p>A large table is mostly on disk, where each new hash would cost a page read and a page
- * written. So each <em>section</em> of its slots has two more pages, which are used often enough to
+ * <p>A table that outgrows its cache is mostly on disk, where each new hash would cost a page read
+ * and a page written. So each <em>section</em> of its slots has two more pages, which are used often enough to
  * stay in memory. A Bloom filter tells most new hashes from old ones, and an <em>inbox</em>
  * collects new entries until there are several for each page of the section. See
  * journal/waiting-keys.md.
@@ -20,10 +20,14 @@ final class HashTable {
   /** A table of fewer slots shares its page, and so cannot be freed. */
   static final int PAGE_BITS = Scratch.PAGE_SHIFT - 1;
 
-  /** That is 32 MiB. */
-  private static final int LARGE_BITS = 21;
+  /** That is 1 MiB. */
+  private static final int LEAST_BITS_WITH_SECTIONS = 16;
 
-  private static final int SECTION_BITS = PAGE_BITS + 5;
+  // A section has 8 to 32 pages. Shorter ones fetch fewer pages, and keep more in memory.
+  private static final int LEAST_SECTION_BITS = PAGE_BITS + 3;
+  private static final int MOST_SECTION_BITS = PAGE_BITS + 5;
+  private static final int NO_SECTIONS = 0;
+
   private static final int INBOX_SLOTS = 1 << PAGE_BITS;
 
   /** An inbox is emptied when a new entry would lie further from its home, at about 80% full. */
@@ -33,42 +37,77 @@ final class HashTable {
   private static final long NO_HASH = 1;
 
   final int bits;
-  final long address;
+  private final int sectionBits;
+  private final long address;
   private final Scratch scratch;
   private final HashIndex owner;
   private long seen;
   private @Nullable Prefetch emptied;
 
-  HashTable(Scratch scratch, int bits, long address, HashIndex owner) {
+  private HashTable(Scratch scratch, int bits, int sectionBits, long address, HashIndex owner) {
     this.scratch = scratch;
     this.bits = bits;
+    this.sectionBits = sectionBits;
     this.address = address;
     this.owner = owner;
   }
 
   static HashTable allocate(Scratch scratch, int bits, HashIndex owner) {
-    return new HashTable(scratch, bits, scratch.allocate(Arena.INDEX, words(bits)), owner);
+    int sectionBits = sectionBitsFor(bits, scratch.wordsThatFit());
+    long address = scratch.allocate(Arena.INDEX, words(bits, sectionBits));
+    return new HashTable(scratch, bits, sectionBits, address, owner);
   }
 
-  private static long words(int bits) {
-    return (2L << bits) + (bits < LARGE_BITS ? 0 : 2 * pageForEachSection(bits));
+  /** The cache has other tables too, and the records that their values lead to. */
+  private static int sectionBitsFor(int bits, long cacheWords) {
+    if (2L << bits <= cacheWords / 2 || bits < LEAST_BITS_WITH_SECTIONS) {
+      return NO_SECTIONS;
+    }
+    for (int each = LEAST_SECTION_BITS; each < MOST_SECTION_BITS; each++) {
+      if (2 * pageForEachSection(bits, each) <= cacheWords / 4) {
+        return each;
+      }
+    }
+    // With no room for the filters, they would only be further pages to fetch.
+    return pageForEachSection(bits, MOST_SECTION_BITS) <= cacheWords
+        ? MOST_SECTION_BITS
+        : NO_SECTIONS;
   }
 
-  private static long pageForEachSection(int bits) {
-    return (long) Scratch.PAGE_WORDS << (bits - SECTION_BITS);
+  private static long words(int bits, int sectionBits) {
+    return (2L << bits)
+        + (sectionBits == NO_SECTIONS ? 0 : 2 * pageForEachSection(bits, sectionBits));
+  }
+
+  private static long pageForEachSection(int bits, int sectionBits) {
+    return (long) Scratch.PAGE_WORDS << (bits - sectionBits);
   }
 
   void free() {
-    scratch.free(address, address + words(bits));
+    scratch.free(address, address + words(bits, sectionBits));
   }
 
-  private boolean isLarge() {
-    return bits >= LARGE_BITS;
+  static void save(@Nullable HashTable table, Saver out) {
+    out.put(table == null ? NULL : table.address);
+    if (table != null) {
+      out.put(table.bits).put(table.sectionBits);
+    }
+  }
+
+  static @Nullable HashTable load(Loader in, Scratch scratch, HashIndex owner) {
+    long address = in.nextLong();
+    return address == NULL
+        ? null
+        : new HashTable(scratch, in.nextInt(), in.nextInt(), address, owner);
+  }
+
+  private boolean hasSections() {
+    return sectionBits != NO_SECTIONS;
   }
 
   /** The address of the value under this hash that passes the test, or NULL. */
   long seek(long hash, LongPredicate test) {
-    if (isLarge()) {
+    if (hasSections()) {
       if ((scratch.get(filterWord(hash)) & filterBits(hash)) != filterBits(hash)) {
         return NULL;
       }
@@ -116,7 +155,7 @@ final class HashTable {
 
   /** Loads what {@link #seek} and {@link #add} will need, and leaves the places of the slots. */
   void loadAhead(long[] hashes, int count, long[] addresses, int[] places) {
-    if (isLarge()) {
+    if (hasSections()) {
       for (int i = 0; i < count; i++) {
         addresses[i] = inbox(hashes[i]) + 2 * homeInInbox(hashes[i]);
       }
@@ -129,7 +168,7 @@ final class HashTable {
       scratch.touch(places, 0, count);
     }
     for (int i = 0; i < count; i++) {
-      boolean mayHave = !isLarge() || (~scratch.near(places[i], 0) & filterBits(hashes[i])) == 0;
+      boolean mayHave = !hasSections() || (~scratch.near(places[i], 0) & filterBits(hashes[i])) == 0;
       addresses[i] = mayHave ? address + 2 * home(hashes[i]) : Scratch.ABSENT;
     }
     scratch.locate(addresses, places, count);
@@ -157,9 +196,9 @@ final class HashTable {
     }
   }
 
-  /** Returns whether that makes it fuller. A filter forgets nothing, so a large table always is. */
+  /** Returns whether that makes it fuller. A filter forgets nothing, so one with sections always is. */
   boolean add(long hash, long value) {
-    if (!isLarge()) {
+    if (!hasSections()) {
       return place(hash, value);
     }
     addToFilter(hash);
@@ -202,7 +241,7 @@ final class HashTable {
    */
   long copyTo(HashTable other, long firstSlot, int slots) {
     long added = copy(address + 2 * firstSlot, slots, other);
-    if (isLarge() && firstSlot % (1 << SECTION_BITS) == 0) {
+    if (hasSections() && firstSlot % (1 << sectionBits) == 0) {
       added += copy(inboxOfSlot(firstSlot), INBOX_SLOTS, other);
     }
     return added;
@@ -224,10 +263,10 @@ final class HashTable {
     long slot = firstFree(address, bits, home(hash), Long.MAX_VALUE, owner.leastPresent());
     long there = seen;
     put(slotAt(address, bits, slot), hash, value);
-    if (isLarge()) {
+    if (hasSections()) {
       addToFilter(hash);
     }
-    return there == NULL || isLarge();
+    return there == NULL || hasSections();
   }
 
   private void put(long at, long hash, long value) {
@@ -248,7 +287,7 @@ final class HashTable {
   }
 
   private long filterWord(long hash) {
-    return address + (2L << bits) + (home(hash) >>> (SECTION_BITS - Scratch.PAGE_SHIFT));
+    return address + (2L << bits) + (home(hash) >>> (sectionBits - Scratch.PAGE_SHIFT));
   }
 
   /** A shift takes the lowest six bits of its distance. The hash's lowest may choose the share. */
@@ -261,11 +300,11 @@ final class HashTable {
   }
 
   private long inboxOfSlot(long slot) {
-    long first = address + (2L << bits) + pageForEachSection(bits);
-    return first + (slot >>> SECTION_BITS << Scratch.PAGE_SHIFT);
+    long first = address + (2L << bits) + pageForEachSection(bits, sectionBits);
+    return first + (slot >>> sectionBits << Scratch.PAGE_SHIFT);
   }
 
   private long homeInInbox(long hash) {
-    return (home(hash) >>> (SECTION_BITS - PAGE_BITS)) % INBOX_SLOTS;
+    return (home(hash) >>> (sectionBits - PAGE_BITS)) % INBOX_SLOTS;
   }
 }

@@ -66,6 +66,10 @@ final class PageCache {
     }
   }
 
+  long mostFrames() {
+    return Math.max(frameCount, ownFrames) + spare.leftBytes() / PAGE_BYTES;
+  }
+
   /** Whether all its frames would stay. */
   boolean fits(long memoryBytes) {
     return frameCount <= Math.max(MIN_FRAMES, memoryBytes / PAGE_BYTES);

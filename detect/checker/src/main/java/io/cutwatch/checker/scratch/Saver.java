@@ -7,7 +7,7 @@ import java.util.zip.CRC32C;
 /** Writes the heap's part of a snapshot, for a {@link Loader} to read in the same order. */
 public final class Saver {
   /** Of all of a snapshot, its manifest too. It is a cache: one of another version is dropped. */
-  static final int VERSION = 87;
+  static final int VERSION = 88;
 
   private static final int MAX_NUMBER_BYTES = 10;
 

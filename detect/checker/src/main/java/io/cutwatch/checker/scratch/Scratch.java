@@ -301,6 +301,11 @@ public final class Scratch implements Allocator {
     return table.moveSomeDown(pageCount);
   }
 
+  /** How much of all its pager's scratches can be in memory, if no other pager grows. */
+  long wordsThatFit() {
+    return cache.mostFrames() << PAGE_SHIFT;
+  }
+
   PageTable table() {
     return table;
   }

@@ -14,6 +14,10 @@ public final class SpareMemory {
     return bytes;
   }
 
+  long leftBytes() {
+    return leftBytes;
+  }
+
   boolean take(int wanted) {
     if (leftBytes < wanted) {
       return false;

@@ -176,9 +176,36 @@ class ScratchTest {
 
   @Test
   void aHashIndexOfFourTimesTheMemoryTakesSeveralNewEntriesForEachPageThatItFetches() {
-    Pager pager = scratchFile.newPager(16 << 20, new SpareMemory(0));
+    assertThat(pagesFetchedByAHashIndex(16 << 20, 2_500_000)).isLessThan(2_500_000 / 5);
+  }
+
+  @Test
+  void aHashIndexThatOutgrowsASmallCacheFetchesFewPagesForItsNewEntries() {
+    assertThat(pagesFetchedByAHashIndex(3 << 20, 190_000)).isLessThan(190_000 / 15);
+  }
+
+  @Test
+  void aHashIndexThatHasOutgrownItsCacheIsLoadedWithTheEntriesThatAwaitTheirPages() {
+    Scratch small = scratchFile.newPager(1 << 20, new SpareMemory(0)).newScratch();
+    HashIndex index = new HashIndex(small);
+    // It is then moving its entries between tables whose sections differ.
+    long[] hashes = random.longs(100_000).toArray();
+    for (int i = 0; i < hashes.length; i++) {
+      index.add(hashes[i], i + 2);
+    }
+    var out = new Saver();
+    index.save(out);
+    HashIndex loaded = new HashIndex(small);
+    loaded.load(new Loader(out.finish()));
+    for (int i = 0; i < hashes.length; i++) {
+      assertThat(loaded.find(hashes[i], any -> true)).isEqualTo(i + 2);
+    }
+  }
+
+  private long pagesFetchedByAHashIndex(int cacheBytes, int entries) {
+    Pager pager = scratchFile.newPager(cacheBytes, new SpareMemory(0));
     HashIndex index = new HashIndex(pager.newScratch());
-    long[] hashes = random.longs(2_500_000).toArray();
+    long[] hashes = random.longs(entries).toArray();
     var removed = new BitSet();
     for (int value = 2; value < hashes.length; value++) {
       if (index.find(hashes[value], any -> true) == Scratch.NULL) {
@@ -195,7 +222,7 @@ class ScratchTest {
         pager.releaseSome();
       }
     }
-    assertThat(pager.misses()).isLessThan(hashes.length / 5);
+    return pager.misses();
   }
 
   @Test
