@@ -11,8 +11,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The frames of memory that the scratches of one {@link Pager} share. */
 final class PageCache {
-  /** Frames lie in a few slabs, so that reaching a word misses the processor's cache only once. */
-  static final int SLAB_SHIFT = 19;
+  /**
+   * Frames lie in a few slabs, so that reaching a word misses the processor's cache only once. With
+   * their headers, larger ones would leave a quarter of each of the collector's regions empty.
+   */
+  static final int SLAB_SHIFT = 17;
 
   static final int SLAB_WORDS = 1 << SLAB_SHIFT;
   static final int NO_FRAME = -1;
