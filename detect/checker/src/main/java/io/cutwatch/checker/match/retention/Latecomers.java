@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.cutwatch.checker.base.Base;
+import io.cutwatch.checker.base.Cutoff;
 import io.cutwatch.checker.base.FirstHolds;
 import io.cutwatch.checker.base.WatchCoverage;
 import io.cutwatch.checker.index.EventCursor;
@@ -72,11 +73,17 @@ public final class Latecomers {
             && base.covers(arming)
             && arming.spec().sinceMicros() == null
             && isPlainPair(condition)
-            && base.cutoffs().stream()
-                .allMatch(
-                    at ->
-                        termsOn(at.process()).stream()
-                            .allMatch(term -> holdsOf(at.history(), term) != null));
+            && condition.terms().stream().allMatch(this::hasAllFirstHolds);
+  }
+
+  /** Each new base asks this of every watch, while no detection can be made. */
+  private boolean hasAllFirstHolds(Term term) {
+    for (Cutoff at : base.cutoffs()) {
+      if (condition.applies(term, at.process()) && holdsOf(at.history(), term) == null) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private static boolean isPlainPair(Condition condition) {
