@@ -11,9 +11,9 @@ import org.jspecify.annotations.Nullable;
  * bits.
  *
  * <p>A table that outgrows its cache is mostly on disk, where each new hash would cost a page read
- * and a page written. So each <em>section</em> of its slots has two more pages, which are used often enough to
- * stay in memory. A Bloom filter tells most new hashes from old ones, and an <em>inbox</em>
- * collects new entries until there are several for each page of the section. See
+ * and a page written. So each <em>section</em> of its slots has two more pages, which are used
+ * often enough to stay in memory. A Bloom filter tells most new hashes from old ones, and an
+ * <em>inbox</em> collects new entries until there are several for each page of the section. See
  * journal/waiting-keys.md.
  */
 final class HashTable {
@@ -168,7 +168,8 @@ final class HashTable {
       scratch.touch(places, 0, count);
     }
     for (int i = 0; i < count; i++) {
-      boolean mayHave = !hasSections() || (~scratch.near(places[i], 0) & filterBits(hashes[i])) == 0;
+      boolean mayHave =
+          !hasSections() || (~scratch.near(places[i], 0) & filterBits(hashes[i])) == 0;
       addresses[i] = mayHave ? address + 2 * home(hashes[i]) : Scratch.ABSENT;
     }
     scratch.locate(addresses, places, count);
@@ -196,7 +197,9 @@ final class HashTable {
     }
   }
 
-  /** Returns whether that makes it fuller. A filter forgets nothing, so one with sections always is. */
+  /**
+   * Returns whether that makes it fuller. A filter forgets nothing, so one with sections always is.
+   */
   boolean add(long hash, long value) {
     if (!hasSections()) {
       return place(hash, value);
