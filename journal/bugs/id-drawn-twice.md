@@ -35,4 +35,4 @@ third store is ready, as designed. That left no living copy in 2 of 400 seeds be
 The test now plays the real window at the same moment, and the small ones once the third copies are made.
 
 **Tests.** `CollidingIdsTest` has real probes and shippers, on one host and two, with one name and two. `DrawnTwiceTest` has the simulation's faults, with a retention and without, and with a
-forgotten id. `ForgettingRulesTest` and `DispatcherTest` have the rules.
+forgotten id. `ForgettingRulesTest` and `DispatcherTest` have the rules. With claims ignored, the first gave the false alarm in all three cases, and the second failed in each story.
