@@ -169,3 +169,6 @@ names the class that has it. The other watched the writes of an `AtomicLong`, wh
 `ZooKeeperIT` demanded that the agent print nothing. In one of three full runs of the tests, a server warned that bytes from a peer's election port had no stamp.
 A connection's first notice counts only if it is filed within a second of the accept, and the server can answer before that only if the client's greeting is still fresh. So a stall at that moment can do this by design. That is the likely cause, and it was not reproduced.
 The warning now names it. The examples' tests allow it once among all lives of all servers, and still demand `never-held` of watches that only stamps can order. A port that was not stamped would make every server warn.
+
+To allow none, the agent would have to take a first notice however late it is filed. But after a reset, a later connection can have the same ends, and that second is all that tells their notices apart.
+A wrong stamp is worse than a doubt, so the rule and the allowance stay.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cutwatch.ledger.Command;
 import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
@@ -47,15 +48,34 @@ class LostHoldersTest {
               SimulatedNode silent = loseHolders(world, SHIPPERS_KEEP_PAGES_MILLIS);
               assertThat(finishesLeave(world, silent)).isFalse();
 
-              new WriteOffs(world, world.nodes.get(0)).acceptLoss(silent);
+              assertThatJustItsOwnIsGivenUp(world, silent);
+            });
+  }
 
-              assertThat(finishesLeave(world, silent)).isTrue();
-              for (FakeSpool spool : world.spools.values()) {
-                long kept = world.custody.firstMissing(world.ledger.memberNodes(), spool);
-                assertThat(world.promises.namedLostFrom(spool))
-                    .isEqualTo(kept < spool.everReleased() ? kept : Long.MAX_VALUE);
+  @Test
+  void justWhatItAloneHasIsGivenUpIfTheHoldersGoRightAfterTheyConfirm() {
+    var stuck = new LongAdder();
+    worlds(PlantedBug.NONE)
+        .forEach(
+            world -> {
+              SimulatedNode silent = loseHolders(world, 0);
+              if (!finishesLeave(world, silent)) {
+                stuck.increment();
+                assertThatJustItsOwnIsGivenUp(world, silent);
               }
             });
+    assertThat(stuck.sum()).isPositive();
+  }
+
+  private static void assertThatJustItsOwnIsGivenUp(World world, SimulatedNode silent) {
+    new WriteOffs(world, world.nodes.get(0)).acceptLoss(silent);
+
+    assertThat(finishesLeave(world, silent)).isTrue();
+    for (FakeSpool spool : world.spools.values()) {
+      long kept = world.custody.firstMissing(world.ledger.memberNodes(), spool);
+      assertThat(world.promises.namedLostFrom(spool))
+          .isEqualTo(kept < spool.everReleased() ? kept : Long.MAX_VALUE);
+    }
   }
 
   /** The leave may end without the silent node, if the shippers still had what it alone held. */
