@@ -106,6 +106,7 @@ snapshots and the transfer of a snapshot. The last column names any later decisi
 | | [jvm](jvm.md) | the JVM's flags, tried one by one | |
 | | [shipper-memory](shipper-memory.md) | a shipper of 1,800 processes in 128 MiB | |
 | | [keepers](keepers.md), [splitting](splitting.md) | a third node's copy of each snapshot, and splitting a live share | how often a keeper gets one, by [upkeep](upkeep.md) |
+| | [steady-fleet](steady-fleet.md) | where the fleet's time goes after two minutes, and a restarted node's; filters for any table that outgrows its cache | |
 | | [upkeep](upkeep.md) | a budget for a keeper's snapshots, and bases and evidence away from the first racer | |
 | | [status-off-the-path](status-off-the-path.md) | a status that stalls no store and no checker | |
 | | [first-trim](first-trim.md) | why the fleet stalled at a trim, and what the rest of a node and a failure cost | |

@@ -18,7 +18,7 @@ Only the last was built.
 | A young table that is merged into the old one | The same memory and traffic as the next, with a merge to pace and to save |
 | **A filter and an inbox for each section of the table** | Chosen. It has no state beyond the table's own pages, so snapshots and forks need nothing new |
 
-A table of 32 MiB or more has two more pages for every 32. One is a Bloom filter of four bits a slot, which tells most new keys from old ones. The other collects about 200 new entries, which then go to their 32 pages at once.
+A table of 32 MiB or more has two more pages for every 32. ([Later](steady-fleet.md), any table that outgrows its cache got them.) One is a Bloom filter of four bits a slot, which tells most new keys from old ones. The other collects about 200 new entries, which then go to their 32 pages at once.
 Those two are used 30 times as often as the rest, so the cache keeps them with no special rule.
 
 The roofline for that layout is 32 pages for 200 keys, and a false hit for 2 to 9% of keys: about 0.2 pages a key. `ScratchTest` counts 0.15 with a table of four times its cache.

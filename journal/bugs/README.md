@@ -290,6 +290,7 @@ their file names.
 - [A process that replaced itself matched itself](exec-without-aslr-false-alarm.md)
 - [`explain` blamed the clocks for an overlap that was too short](explain-blames-clocks-for-a-short-overlap.md)
 - [A deadlock that kept growing took quadratic time](growing-deadlock-is-quadratic.md)
+- [After 90 s, most of the fleet's new keys cost a page of disk](key-tables-page-after-90-s.md)
 - [A near miss across a death was wrong or missing](near-miss-across-a-death.md)
 - [`explain` denied a watch that had just been confirmed](explain-denies-a-confirmed-watch.md)
 - [`explain` failed when the last near miss was a restart](explain-fails-after-restart.md)
