@@ -31,9 +31,6 @@ public interface TaskRunner {
     return isBehind && parallelism() > 1;
   }
 
-  /** A task has waited so long for its source, with its core idle. Any thread may call this. */
-  default void taskHasWaited(long nanos) {}
-
   /** Has work divided so many ways, and runs it all on the caller's thread. */
   static TaskRunner inOrder(int parallelism) {
     return new TaskRunner() {

@@ -87,8 +87,7 @@ final class PaceMeter {
     return storeReadNanos.sum() + (encoding.isEmpty() ? 0 : stages.elapsedNanos(encoding.get(0)));
   }
 
-  /** It also tells the runner of its tasks' waits. */
-  HistorySource countReads(HistorySource source, TaskRunner runner) {
+  HistorySource countReads(HistorySource source) {
     return new HistorySource() {
       @Override
       public void read(long history, long offset, byte[] into, int length) {
@@ -97,7 +96,6 @@ final class PaceMeter {
         long nanos = nanoTime.getAsLong() - startNanos;
         storeReads.increment();
         storeReadNanos.add(nanos);
-        runner.taskHasWaited(nanos);
         if (nanos >= LONG_WAIT_NANOS) {
           longWaits.increment();
         }

@@ -294,8 +294,7 @@ final class RunChecker implements Agent {
     var outbox = new Outbox(context.ledger(), job.run(), this::isFirst, stopwatch::found, wake);
     outbox.fitInto(memoryBytes);
     TaskRunner runner = context.scheduler().newRunner(this::urgency, pace.stages);
-    var source =
-        pace.countReads(HistoryUnreadable.thrownBy(context.histories(), job.run()), runner);
+    var source = pace.countReads(HistoryUnreadable.thrownBy(context.histories(), job.run()));
     var supplies =
         new Resumption.Supplies(source, memoryBytes, pace.watch(runner), outbox, this::fits);
     inquest.opened(wake);

@@ -20,11 +20,8 @@ public final class ThreadScheduler implements Scheduler, AutoCloseable {
 
   private final int threads = Math.min(MAX_THREADS, Runtime.getRuntime().availableProcessors());
 
-  /** A checker has four shards for each thread, and all may be waiting for stores. */
-  private static final int SPARES_PER_THREAD = 3;
-
   /** It wakes the thread that went idle last, whose caches are warmest. */
-  private final ForkJoinPool pool = new ForkJoinPool((1 + SPARES_PER_THREAD) * threads);
+  private final ForkJoinPool pool = new ForkJoinPool(threads);
 
   @Override
   public long nanoTime() {

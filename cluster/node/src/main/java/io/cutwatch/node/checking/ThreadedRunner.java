@@ -18,8 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Runs one checker's tasks on its own thread, and on a pool's as well once they take long enough to
- * pay for waking those. Tasks that wait for a store bring in spare threads. For that checker's
- * thread alone.
+ * pay for waking those. For that checker's thread alone.
  */
 public final class ThreadedRunner implements TaskRunner {
   /**
@@ -47,9 +46,6 @@ public final class ThreadedRunner implements TaskRunner {
   /** The last task mostly ends within this time of the others, so sleeping would cost more. */
   private static final long SPIN_NANOS = 20_000;
 
-  /** A batch gets a spare thread each time that its tasks have waited so long. */
-  private static final long WAIT_NANOS_PER_THREAD = 1_000_000;
-
   private final Executor pool;
   private final int threads;
   private final Supplier<Urgency> urgency;
@@ -57,8 +53,6 @@ public final class ThreadedRunner implements TaskRunner {
 
   /** For each kind of task, which is its class: the first in a batch, the second, and so on. */
   private final Map<Class<?>, Kind> kinds = new LinkedHashMap<>();
-
-  private volatile @Nullable Batch current;
 
   /** {@code threads} counts the caller's. */
   public ThreadedRunner(Executor pool, int threads, Supplier<Urgency> urgency, StageTimes times) {
@@ -84,7 +78,6 @@ public final class ThreadedRunner implements TaskRunner {
       // The short ones then fill the time that the long ones leave.
       batch.tasks.sort(Comparator.comparingLong(task -> -task.meanNanos));
     }
-    current = batch;
     int working = 1;
     do {
       // The tasks so far may show that this batch is far longer than the last ones.
@@ -96,21 +89,9 @@ public final class ThreadedRunner implements TaskRunner {
         pool.execute(batch::work);
       }
     } while (batch.runNext());
-    current = null;
     batch.await();
     account(batch, System.nanoTime() - startNanos);
     batch.throwFailure();
-  }
-
-  @Override
-  public void taskHasWaited(long nanos) {
-    Batch batch = current;
-    if (batch != null && batch.taken.get() < batch.tasks.size()) {
-      long before = batch.waitedNanos.getAndAdd(nanos);
-      if ((before + nanos) / WAIT_NANOS_PER_THREAD > before / WAIT_NANOS_PER_THREAD) {
-        pool.execute(batch::work);
-      }
-    }
   }
 
   private List<Timed> timed(List<? extends Runnable> tasks) {
@@ -164,7 +145,6 @@ public final class ThreadedRunner implements TaskRunner {
     private final AtomicInteger taken = new AtomicInteger();
     private final AtomicInteger done = new AtomicInteger();
     private final AtomicLong nanos = new AtomicLong();
-    private final AtomicLong waitedNanos = new AtomicLong();
 
     private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
 

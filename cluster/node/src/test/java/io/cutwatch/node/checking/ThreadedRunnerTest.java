@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ThreadedRunnerTest {
@@ -35,23 +34,6 @@ class ThreadedRunnerTest {
     assertThat(asked).hasSize(3);
     asked.forEach(Runnable::run);
     assertThat(done).hasValue(6);
-  }
-
-  @Test
-  void aTaskThatWaitsCallsInASpareThreadWhileOtherTasksAreLeft() {
-    Runnable waiting = () -> IntStream.range(0, 5).forEach(i -> runner.taskHasWaited(1_000_000));
-    var askedMeanwhile = new AtomicInteger();
-
-    runner.runAll(
-        List.<Runnable>of(
-            () -> {
-              waiting.run();
-              askedMeanwhile.set(asked.size());
-            },
-            waiting));
-
-    assertThat(askedMeanwhile).hasValue(5);
-    assertThat(asked).hasSize(5);
   }
 
   @Test
