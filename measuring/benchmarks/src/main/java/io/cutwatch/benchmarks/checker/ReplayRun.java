@@ -39,6 +39,8 @@ public final class ReplayRun implements Findings {
   /** Shippers tick together, so the pages of a tick come within about this time. */
   private static final double SPREAD_MICROS = 10_000;
 
+  private static final long TICK_MICROS = 50_000;
+
   private final Recording recording;
   private final Pattern watches;
   private final List<ByteBuffer> histories = new ArrayList<>();
@@ -71,7 +73,7 @@ public final class ReplayRun implements Findings {
     ReplayRun replay = new ReplayRun(Path.of(args[0]), Pattern.compile(args[4]));
     var pool = Executors.newCachedThreadPool(Daemons.named("tasks"));
     Pace pace = Pace.named(args[1], replay.recording);
-    Urgency urgency = pace.hosts() > 0 ? Urgency.LEADING : Urgency.BEHIND;
+    Urgency urgency = pace.hosts() > 0 && pace.outage() == null ? Urgency.LEADING : Urgency.BEHIND;
     var runner = new ThreadedRunner(pool, Integer.parseInt(args[2]), () -> urgency, replay.stages);
     long memoryBytes = args[3].equals("node") ? replay.nodesGrant() : Long.parseLong(args[3]) << 20;
     Path scratch = Files.createTempDirectory("cutwatch-replay");
@@ -107,13 +109,32 @@ public final class ReplayRun implements Findings {
   }
 
   private void play(Checker checker, Pace pace) {
-    int oneLateIn = pace.oneLateIn();
     List<String> roster = recording.roster();
     checker.factsChanged(new RunFacts(1, roster, false, List.of(), List.of(), List.of()));
     Runnable addWatches = () -> recording.watchesNamed(watches).forEach(checker::addWatch);
     if (!pace.watchesAfterwards()) {
       addWatches.run();
     }
+    if (pace.outage() == null) {
+      playTickByTick(checker, pace);
+    } else {
+      playByTheClock(checker, pace.outage());
+    }
+    int end = recording.lengths().size();
+    Runnable tellAll =
+        () -> places.forEachLong((id, place) -> checker.historyGrew(id, bytesOf(id).limit(), 0));
+    work(checker, tellAll, end);
+    work(checker, addWatches, end);
+    List<RunFacts.Listed> listed =
+        recording.histories().stream()
+            .map(h -> new RunFacts.Listed(h.id(), h.process(), bytesOf(h.id()).limit(), 0))
+            .toList();
+    var finished = new RunFacts(2, roster, true, List.of(), listed, List.of());
+    work(checker, () -> checker.factsChanged(finished), end + 1);
+  }
+
+  private void playTickByTick(Checker checker, Pace pace) {
+    int oneLateIn = pace.oneLateIn();
     List<int[]> shipments = oneLateIn == 0 ? recording.lengths() : withLateHost(oneLateIn);
     int stride = pace.shipmentsPerTick();
     for (int i = stride - 1; i < shipments.size(); i += stride) {
@@ -129,16 +150,34 @@ public final class ReplayRun implements Findings {
       }
       playTick(checker, pace, before, shipments.get(i), i);
     }
-    Runnable tellAll =
-        () -> places.forEachLong((id, place) -> checker.historyGrew(id, bytesOf(id).limit(), 0));
-    work(checker, tellAll, shipments.size());
-    work(checker, addWatches, shipments.size());
-    List<RunFacts.Listed> listed =
-        recording.histories().stream()
-            .map(h -> new RunFacts.Listed(h.id(), h.process(), bytesOf(h.id()).limit(), 0))
-            .toList();
-    var finished = new RunFacts(2, roster, true, List.of(), listed, List.of());
-    work(checker, () -> checker.factsChanged(finished), shipments.size() + 1);
+  }
+
+  /** Only the time in which the checker would be idle is skipped. */
+  private void playByTheClock(Checker checker, Outage outage) {
+    long endMicros = (recording.lengths().size() - 1) * recording.shipmentMicros();
+    int[] shipped = new int[recording.processes()];
+    long tickMicros = 0;
+    long levelMicros = -1;
+    for (long micros = 0; micros < endMicros; ) {
+      if (micros >= tickMicros) {
+        int[] lengths = outage.lengthsAt(micros);
+        checker.offer(page(shipped, lengths, 0, 1));
+        shipped = lengths;
+        tickMicros += TICK_MICROS * (1 + (micros - tickMicros) / TICK_MICROS);
+      }
+      long began = System.nanoTime();
+      boolean more = checker.step(1000 * micros);
+      long nanos = System.nanoTime() - began;
+      stepNanos += nanos;
+      micros = Math.max(micros + nanos / 1000, more ? 0 : Math.min(tickMicros, micros + 10_000));
+      if (!more && levelMicros < 0 && micros > outage.endMicros() && !checker.hasLateHistory()) {
+        levelMicros = micros - outage.endMicros();
+      }
+    }
+    System.out.println(
+        levelMicros < 0
+            ? "Never level after the outage"
+            : "Level %.1f s after the outage".formatted(levelMicros / 1e6));
   }
 
   private void playTick(Checker checker, Pace pace, int[] before, int[] after, int shipment) {
