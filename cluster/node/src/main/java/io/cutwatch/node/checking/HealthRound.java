@@ -67,9 +67,13 @@ public final class HealthRound {
   long countHeldUpByAHost(Job job, List<Address> nodes) {
     return checkers(job, nodes).values().stream()
         .filter(checking -> checking.problem() == null)
-        .map(checking -> checking.pace().holdup())
-        .filter(holdup -> holdup != null && holdup.cause() == Holdup.Cause.HOST)
+        .filter(checking -> isHeldUpByAHost(checking.pace()))
         .count();
+  }
+
+  static boolean isHeldUpByAHost(NodeHealth.Pace pace) {
+    Holdup holdup = pace.holdup();
+    return holdup != null && holdup.cause() == Holdup.Cause.HOST;
   }
 
   /**

@@ -96,7 +96,10 @@ final class Overloads {
     Trend trend = trends.computeIfAbsent(job, first -> new Trend());
     trend.leastLagBytes = Math.min(trend.leastLagBytes, best.lagBytes());
     if (trend.periods.isEmpty() || nowNanos - trend.periodNanos >= PERIOD_NANOS) {
-      if (best.lagBytes() == 0 || best.matchingPercent() < LEAST_MATCHING_PERCENT) {
+      // Each heir would have a late host's outage to go through too, and a later start.
+      if (best.lagBytes() == 0
+          || best.matchingPercent() < LEAST_MATCHING_PERCENT
+          || HealthRound.isHeldUpByAHost(best)) {
         trend.periods.clear();
       }
       trend.endPeriod(best.lagBytes(), spooledBytes.getAsLong(), nowNanos);

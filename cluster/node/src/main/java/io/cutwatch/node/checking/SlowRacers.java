@@ -1,6 +1,5 @@
 package io.cutwatch.node.checking;
 
-import io.cutwatch.model.Holdup;
 import io.cutwatch.node.peers.Job;
 import io.cutwatch.node.peers.NodeHealth;
 import io.cutwatch.wire.Address;
@@ -63,10 +62,9 @@ final class SlowRacers {
   }
 
   private static boolean lacksTime(NodeHealth.Checking checking) {
-    Holdup holdup = checking.pace().holdup();
     return checking.behind()
         && checking.problem() == null
-        && (holdup == null || holdup.cause() != Holdup.Cause.HOST);
+        && !HealthRound.isHeldUpByAHost(checking.pace());
   }
 
   boolean suspects(Job job) {

@@ -20,6 +20,18 @@ class WhenToSplitTest extends PlacementFixture {
     assertThat(run().spread().size()).isEqualTo(2);
   }
 
+  @Test
+  void aBacklogThatALateHostBringsIsNotSplit() {
+    awaitsHost = node -> true;
+    overload((node, job) -> nowNanos);
+    pass(60);
+    assertThat(run().spread().size()).isOne();
+
+    awaitsHost = node -> false;
+    pass(8);
+    assertThat(run().spread().size()).isEqualTo(2);
+  }
+
   @ParameterizedTest
   @CsvSource({"1, 1", "0, 1", "-1, 2"})
   void aSplitIsCalledOffAndNotTriedAgainUnlessItsHeirsGain(long gapGrowth, int shares) {
