@@ -144,5 +144,6 @@ snapshots and the transfer of a snapshot. The last column names any later decisi
 | | [where-the-time-goes](where-the-time-goes.md) | the fleet at full size on separate machines, beside the hardware's limit | |
 | | [headroom](headroom.md) | what three, six and twelve nodes hold with one way of reading, and what bounds them | |
 | | [full-size](full-size.md) | the fleet with a machine for each host, and a thousand hosts | |
+| | [following-a-rereading](following-a-rereading.md) | why the fleet was never level after late hosts, and what a checker gives up to get there | |
 | | [failures-at-the-peak](failures-at-the-peak.md) | the fleet on separate machines, while nodes, zones and hosts fail | |
 | | [release-figures](release-figures.md) | the builds behind the published figures, and earlier figures | |

@@ -59,4 +59,4 @@ The target is to be level in 5 s. **No build is level at all**, and loopback had
 - Both racers then lead everything, and up to two more nodes step in and do the same work again. None of them divides it.
 - A racer's files grew to 3.6 and 5 GiB, where a replay of late hosts has 280 MiB. The cause is not known.
 
-A racer of 4 cores has about twice the room that the mean load needs, and this path costs about that much more.
+A racer of 4 cores has about twice the room that the mean load needs, and this path costs about that much more. [Following a rereading](following-a-rereading.md) has what was done about it.

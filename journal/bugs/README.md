@@ -464,6 +464,7 @@ their file names.
 - [Two instances over namesakes had the same bindings and cut](namesakes-with-the-same-bindings.md)
 - [A clock that was set left its breach without meeting another](never-held-after-clock-set-apart.md)
 - [A re-arming hid the gaps of the arming before it](never-held-after-rearm-hides-strangers-match.md)
+- [Checkers were never level again after late hosts](never-level-after-late-hosts.md)
 - [A host's new boot vouched for its old boot's clock](new-boot-vouches-for-old-clock.md)
 - [Ninety small runs did not fit in 1 GiB](ninety-runs-do-not-fit.md)
 - [No detection was checked before it was committed](no-detection-was-checked.md)

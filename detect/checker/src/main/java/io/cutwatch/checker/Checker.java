@@ -371,6 +371,7 @@ public final class Checker {
     }
     run.revisit().read(runner);
     run.review(nowNanos);
+    run.recovery().review(nowNanos, effort(), shards.stream().anyMatch(ShardTask::isRecovering));
     if (run.attendance().takeRefutation()) {
       watches.restartThose(WatchChecker::countsDowntime);
     }
@@ -439,7 +440,7 @@ public final class Checker {
   /** Why it is behind, given that it has been for so long. */
   public Holdup holdup(long millis) {
     List<WatchChecker> all = watches.all().flatMap(watch -> watch.shares.stream()).toList();
-    if (hasLateHistory() || all.stream().anyMatch(WatchChecker::hasScout)) {
+    if (run.recovery().isUnderWay() || all.stream().anyMatch(WatchChecker::hasScout)) {
       Stream<String> late = run.watermark().late().mapToObj(each -> run.numbered(each).describe());
       return new Holdup(Holdup.Cause.HOST, late.limit(Holdup.MAX_NAMES).toList(), millis);
     }

@@ -66,6 +66,7 @@ final class ShardTask implements Runnable {
     long newsSeen;
 
     long levelAtRecords;
+    long levelNanos = nowNanos;
     long effortSinceLevel;
     long matchesSinceLevel;
 
@@ -126,6 +127,7 @@ final class ShardTask implements Runnable {
   private boolean busy;
   private boolean holdsReading;
   private boolean holdsReadingAlone;
+  private boolean isRecovering;
   private @Nullable WatchChecker inTurn;
 
   ShardTask(RunIndex run, Pager pager, ScannedPasts pasts, Recall recall) {
@@ -172,6 +174,7 @@ final class ShardTask implements Runnable {
       busy = true;
       holdsReading = false;
       holdsReadingAlone = false;
+      isRecovering = false;
       return;
     }
     int stride = run.stride();
@@ -186,6 +189,7 @@ final class ShardTask implements Runnable {
     rouse();
     for (Turn turn; (turn = woken.poll()) != null; level.add(turn)) {
       turn.levelAtRecords = recordsAtLastStep - newRecords;
+      turn.levelNanos = nowNanos;
     }
     // Those that keep up go first, however many others are costly.
     int left = level.size();
@@ -221,6 +225,8 @@ final class ShardTask implements Runnable {
     holdsReading = !awaited.isEmpty();
     holdsReadingAlone =
         awaited.stream().anyMatch(turn -> spendsUnder(MAX_LONE_EFFORT_PER_RECORD, turn));
+    isRecovering =
+        busy && !trails && !run.watermark().hasLate() && behind.stream().anyMatch(this::isInOutage);
   }
 
   private boolean givesWay() {
@@ -280,6 +286,7 @@ final class ShardTask implements Runnable {
     }
     if (!more) {
       turn.levelAtRecords = run.recordsRead();
+      turn.levelNanos = nowNanos;
       turn.effortSinceLevel = 0;
       turn.matchesSinceLevel = 0;
       turn.late = false;
@@ -292,6 +299,10 @@ final class ShardTask implements Runnable {
     return canKeepUp(turn)
         && records + run.passes().recordsAhead() > MAX_RECORDS_BEHIND * stride
         && records < 4 * MAX_RECORDS_BEHIND * stride;
+  }
+
+  private boolean isInOutage(Turn turn) {
+    return !turn.late && run.recovery().waitsFor(turn.levelNanos);
   }
 
   /** One that is slow anyway, in a flood, added late, or behind its scout, must hold up nobody. */
@@ -315,6 +326,11 @@ final class ShardTask implements Runnable {
     return turnsTaken;
   }
 
+  /** Whether reading waits for one of its shares to get through an outage. */
+  boolean isRecovering() {
+    return isRecovering;
+  }
+
   /** Whether a share has more to do at once. */
   boolean isBusy() {
     return busy;
@@ -326,7 +342,7 @@ final class ShardTask implements Runnable {
    */
   static boolean holdReading(List<ShardTask> shards, int parallelism) {
     int enough = Math.min(MOST_HOLDERS_NEEDED, 1 + parallelism / 4);
-    return shards.stream().anyMatch(shard -> shard.holdsReadingAlone)
+    return shards.stream().anyMatch(shard -> shard.holdsReadingAlone || shard.isRecovering)
         || shards.stream().filter(shard -> shard.holdsReading).count() >= enough;
   }
 }

@@ -52,7 +52,8 @@ record Staging(
         vary(random, usual.crowd()),
         vary(random, usual.visitsToSort()),
         vary(random, usual.effortToYield()),
-        vary(random, usual.questionsPerGoBetween()));
+        vary(random, usual.questionsPerGoBetween()),
+        random.nextInt(3) == 0 ? 8 << random.nextInt(6) : Shortcuts.OFF);
   }
 
   private static int vary(Random random, int usual) {

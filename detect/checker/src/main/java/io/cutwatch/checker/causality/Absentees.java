@@ -108,9 +108,9 @@ public final class Absentees {
     return run.watermark().late().anyMatch(each -> shipping.contains(run.numbered(each).host()));
   }
 
-  /** Whether they have changed, and other histories have meanwhile become late. */
+  /** Whether other histories have become late, and that may be since they wait to be read. */
   public boolean crowdOthersOut() {
-    return changed && othersAreLate;
+    return othersAreLate && (changed || run.hasBacklog());
   }
 
   public boolean areStillAway() {

@@ -47,7 +47,7 @@ final class BlockCache {
 
   synchronized PageEncoder lendEncoder() {
     return encoders.isEmpty()
-        ? new PageEncoder(null, forgottenPeers, ReceiveEncoder.Listener.NONE)
+        ? new PageEncoder(null, false, forgottenPeers, ReceiveEncoder.Listener.NONE)
         : encoders.pop();
   }
 

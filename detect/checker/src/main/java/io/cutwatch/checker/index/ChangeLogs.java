@@ -16,20 +16,27 @@ public final class ChangeLogs {
   private static final int ALL_BUCKETS = -1;
 
   private final RunIndex run;
+  private final PageRing ring;
   private final HeapAllowance heap;
   private long steps;
 
   /** By flag. */
   private @Nullable Listeners[] listeners = {};
 
-  ChangeLogs(RunIndex run, HeapAllowance heap) {
+  ChangeLogs(RunIndex run, PageRing ring, HeapAllowance heap) {
+    this.ring = ring;
     this.run = run;
     this.heap = heap;
   }
 
+  /** For the pages of another ring, within the same allowance. */
+  ChangeLogs forPagesOf(PageRing other) {
+    return new ChangeLogs(run, other, heap);
+  }
+
   /** {@code wake} runs in each step that gives the cursor anything. */
   public ChangeCursor newCursor(Runnable wake) {
-    return new ChangeCursor(run.log().ring, heap.newLease(), wake);
+    return new ChangeCursor(ring, heap.newLease(), wake);
   }
 
   /**

@@ -56,7 +56,8 @@ public final class EventCursor {
 
   /** Otherwise it is on no {@link Walk}, however slow its process's Lamport clock. */
   public boolean isFarBehind() {
-    return timeline.position() - passed > FEW_EVENTS;
+    return timeline.position() - passed > FEW_EVENTS
+        || timeline.run.thresholds().shortcuts().forcesRereading();
   }
 
   public long passed() {

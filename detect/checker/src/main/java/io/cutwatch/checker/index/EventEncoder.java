@@ -10,7 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Writes pages of {@link EventRow}s. Each page of new events ends with its {@link ChangeList}. */
+/** Writes pages of {@link EventRow}s. Each page of a pass ends with its {@link ChangeList}. */
 final class EventEncoder {
   private static final int FULL_ROW_WORDS = 8 * EventRow.TEXT;
   private static final int NO_ROW = -1;
@@ -28,7 +28,7 @@ final class EventEncoder {
 
   private final Draft draft = page.draft;
 
-  /** Null if the index has taken these events before. */
+  private final boolean areNew;
   private final ChangeList.@Nullable Writer changes;
 
   // Of the row that is being written.
@@ -37,8 +37,9 @@ final class EventEncoder {
   private int lastEntry;
   private int marks;
 
-  EventEncoder(boolean areNew) {
-    changes = areNew ? new ChangeList.Writer() : null;
+  EventEncoder(boolean areNew, boolean listsChanges) {
+    this.areNew = areNew;
+    changes = listsChanges ? new ChangeList.Writer() : null;
   }
 
   /** Adds the change that was just read, of the name that has this plain flag. */
@@ -66,6 +67,8 @@ final class EventEncoder {
     count++;
     if (changes != null) {
       changes.add(history, lastEntry, flag, route);
+    }
+    if (areNew) {
       Tally.write(tally, history, (int) record.argument(), draft.words[lastEntry]);
     }
   }

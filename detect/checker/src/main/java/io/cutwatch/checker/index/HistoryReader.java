@@ -36,7 +36,7 @@ final class HistoryReader implements ReceiveEncoder.Listener {
     state = new RecordState(tables.encoded, 0);
     this.log = log;
     var numbering = isNew ? new PageEncoder.Numbering(run.numbers(), run.flagNames()) : null;
-    encoder = new PageEncoder(numbering, run.forgottenPeers(), this);
+    encoder = new PageEncoder(numbering, true, run.forgottenPeers(), this);
     encoder.writeTo(log.ring);
   }
 

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * Shows with no search that a recent point follows an old one: a {@link Landmark} lies between
@@ -77,6 +78,15 @@ public final class Landmarks {
   /** The target's latest time that one of the last two shows to precede the point, or 0. */
   public long lastBefore(int from, long time, int target) {
     return Math.max(newest.lastBefore(target, from, time), older.lastBefore(target, from, time));
+  }
+
+  /** The time of the last one before this time, or 0. */
+  long lastTimeBefore(long time) {
+    return Stream.concat(earlier.stream(), Stream.of(older))
+        .mapToLong(Landmark::time)
+        .filter(each -> each < time)
+        .max()
+        .orElse(0);
   }
 
   /** So many more questions had to be searched. Shards may race here, since the count is rough. */

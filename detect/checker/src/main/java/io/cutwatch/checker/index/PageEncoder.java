@@ -56,12 +56,13 @@ final class PageEncoder {
   /** {@code numbering} is null if the bytes have been encoded before, so that all is declared. */
   PageEncoder(
       @Nullable Numbering numbering,
+      boolean listsChanges,
       ForgottenPeers forgottenPeers,
       ReceiveEncoder.Listener listener) {
     this.forgottenPeers = forgottenPeers;
     this.numbering = numbering;
     receives = new ReceiveEncoder(listener);
-    events = new EventEncoder(numbering != null);
+    events = new EventEncoder(numbering != null, listsChanges);
   }
 
   void writeTo(PageRing next) {

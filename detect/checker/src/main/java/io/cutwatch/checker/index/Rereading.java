@@ -1,6 +1,7 @@
 package io.cutwatch.checker.index;
 
 import io.cutwatch.checker.TaskRunner;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -27,6 +28,7 @@ final class Rereading {
   private static final int HISTORIES_PER_USE = 8;
 
   final PageLog log;
+  final ChangeLogs changes;
 
   private final RunIndex run;
   private final ReadTables tables;
@@ -38,6 +40,7 @@ final class Rereading {
   private final BitSet due = new BitSet();
   private final BitSet readLately = new BitSet();
   private boolean[] usedLately = {};
+  private long[] positions = {};
 
   private long bufferBytes;
   private long span;
@@ -61,17 +64,26 @@ final class Rereading {
     }
     span =
         (long)
-            Math.max(
-                1, Math.min((double) Backlog.MAX_SPAN, (double) run.passBytes() / bytesPerTime));
+            Math.max(1, Math.min((double) Backlog.MAX_SPAN, (double) passBytes() / bytesPerTime));
     through = Math.max(0, firstQuestion - SPANS_BEFORE_START * span);
     log = new PageLog(run, through);
+    changes = run.changes().forPagesOf(log.ring);
     tables = new ReadTables(new RecordTables(run.tables().indexed));
     cursors = new Cursors(run, tables, log);
+  }
+
+  private long passBytes() {
+    return Math.min(run.passBytes(), run.thresholds().shortcuts().forcedRereadBytes());
   }
 
   void resize(long bytes) {
     bufferBytes = bytes / 4;
     log.resize(bytes - bufferBytes);
+  }
+
+  /** A matcher that follows it may find out only much later that it has ended. */
+  void dropReadAheads() {
+    Arrays.fill(tables.readAheads, null);
   }
 
   long timeAfterPasses(int count) {
@@ -113,7 +125,7 @@ final class Rereading {
     long until = through + span;
     long bytes = endPass(until, runner);
     if (run.opened().stream().anyMatch(each -> each.known() >= until)) {
-      span = Backlog.nextSpan(span, bytes, run.passBytes());
+      span = Backlog.nextSpan(span, bytes, passBytes());
     } else {
       // It has passed the index. A span that grew on short passes would never fit those pages.
       run.log().ring.growToPasses(PASSES_TO_MEET);
@@ -126,6 +138,7 @@ final class Rereading {
       tables.add(timelines++);
     }
     usedLately = Arrays.copyOf(usedLately, timelines);
+    positions = Arrays.copyOf(positions, timelines);
     log.cover(timelines);
     for (int number = 0; number < timelines; number++) {
       due.set(number, isShortOf(until, number));
@@ -162,10 +175,13 @@ final class Rereading {
     for (int number = due.nextSetBit(0); number >= 0; number = due.nextSetBit(number + 1)) {
       state.moveTo(number);
       log.frontier.readThrough(number, state.known());
+      positions[number] = state.position();
     }
     // All of its memory was set aside, so it may as well be used.
     log.ring.growFully();
-    log.endPass(cursors.readers(), List.of(), runner);
+    List<ChangeList> lists = new ArrayList<>();
+    cursors.readers().forEach(reader -> reader.moveChangesTo(lists));
+    log.endPass(cursors.readers(), List.of(() -> changes.add(lists)), runner);
     run.countReread(bytes);
     return bytes;
   }
@@ -209,6 +225,9 @@ final class Rereading {
 
   /** Whether the index's own pages have all that a walker here needs. */
   boolean hasMetLatestPages() {
+    if (run.thresholds().shortcuts().forcesRereading()) {
+      return run.opened().stream().allMatch(each -> each.known() <= through);
+    }
     var receives = new Receives(run);
     long time = Math.max(log.startTime + 1, timeAfterPasses(-SPANS_BEFORE_START));
     return run.opened().stream()
@@ -221,6 +240,14 @@ final class Rereading {
 
   @Nullable EventRow copyBeyond(int timeline, long position, FlagFilter filter) {
     return timeline < timelines ? log.rows.events.copyBeyond(timeline, position, filter) : null;
+  }
+
+  long timeReached(int timeline) {
+    return Math.max(log.startTime, timeline < timelines ? log.frontier.known(timeline) : 0);
+  }
+
+  long positionReached(int timeline) {
+    return timeline < timelines ? positions[timeline] : 0;
   }
 
   boolean hasRead(int timeline, long time) {

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * depends on it.
  */
 public final class Revisit {
-  private static final long NO_LIMIT = Long.MAX_VALUE;
+  static final long NO_LIMIT = Long.MAX_VALUE;
 
   /** A walker that began more passes ahead than this does not wait. */
   private static final int MOST_PASSES_AHEAD = 12;
@@ -45,6 +45,11 @@ public final class Revisit {
   /** How often in a row it has ended for lack of use. Each time doubles what a start waits for. */
   private int endedUnused;
 
+  /** How often it has gone back since it started. Each time doubles what the next waits for. */
+  private int setbacks;
+
+  private long stepsWithNoneBehind;
+
   Revisit(RunIndex run) {
     this.run = run;
   }
@@ -71,16 +76,34 @@ public final class Revisit {
         || time < rereading.timeAfterPasses(-MOST_PASSES_AHEAD)
         || began > rereading.timeAfterPasses(MOST_PASSES_AHEAD)) {
       lowestOther = Math.min(lowestOther, time);
-      return NO_LIMIT;
+      // The next step starts a rereading. Until then, each further walker would only decode blocks.
+      return rereading == null && isPaidFor(endedUnused) ? 0 : NO_LIMIT;
     }
     lowestNear = Math.min(lowestNear, time);
     highestNear = Math.max(highestNear, time);
     return rereading.timeForWalkers();
   }
 
+  /** Null unless it is building pages. Thread-safe. */
+  public @Nullable RereadChanges follow(Runnable wake) {
+    return rereading == null ? null : new RereadChanges(this, rereading, wake);
+  }
+
+  boolean isRereading() {
+    return rereading != null;
+  }
+
+  boolean goesOnWith(Rereading begun) {
+    return begun.equals(rereading);
+  }
+
   /** Call in each step, after the index has read. */
   public void read(TaskRunner tasks) {
-    if (rereading != null) {
+    if (rereading != null && mustGoBack(rereading)) {
+      end();
+      setbacks++;
+      start();
+    } else if (rereading != null) {
       goOn(rereading, tasks);
     } else if (lowestOther == NO_LIMIT) {
       blockBytesBefore = ++stepsIdle > IDLE_STEPS ? run.cache().decodedBytes() : blockBytesBefore;
@@ -95,14 +118,37 @@ public final class Revisit {
 
   private void startIfPaidFor() {
     stepsIdle = 0;
-    long startBytes = (long) Blocks.BYTES * run.all().size();
-    if (run.cache().decodedBytes() - blockBytesBefore > startBytes << endedUnused) {
-      rereading = new Rereading(run, lowestOther);
-      if (rereading.hasMetLatestPages()) {
-        end();
-      }
-      resize(memoryBytes);
+    if (isPaidFor(endedUnused) || run.thresholds().shortcuts().forcesRereading()) {
+      setbacks = 0;
+      start();
     }
+  }
+
+  private boolean isPaidFor(int doublings) {
+    long startBytes = (long) Blocks.BYTES * run.all().size();
+    return run.cache().decodedBytes() - blockBytesBefore
+        > startBytes << Math.min(MOST_DOUBLINGS, doublings);
+  }
+
+  private void start() {
+    rereading = new Rereading(run, lowestOther);
+    blockBytesBefore = run.cache().decodedBytes();
+    if (rereading.hasMetLatestPages()) {
+      end();
+    }
+    resize(memoryBytes);
+  }
+
+  /** A walker that it has left behind is too slow on blocks ever to catch up. */
+  private boolean mustGoBack(Rereading begun) {
+    if (lowestOther < begun.timeAfterPasses(-MOST_PASSES_AHEAD)) {
+      stepsWithNoneBehind = 0;
+      return isPaidFor(setbacks);
+    }
+    if (++stepsWithNoneBehind > IDLE_STEPS) {
+      blockBytesBefore = run.cache().decodedBytes();
+    }
+    return false;
   }
 
   private void goOn(Rereading begun, TaskRunner tasks) {
@@ -142,6 +188,7 @@ public final class Revisit {
     if (rereading != null) {
       // A search that rests may still refer to its pages.
       rereading.resize(0);
+      rereading.dropReadAheads();
     }
     rereading = null;
     blockBytesBefore = run.cache().decodedBytes();
@@ -171,6 +218,11 @@ public final class Revisit {
     if (rereading != null) {
       rereading.noteUse(timeline);
     }
+  }
+
+  /** As {@link Landmarks#lastTimeBefore}, by those of its pages. */
+  public long lastLandmarkBefore(long time) {
+    return rereading == null ? 0 : rereading.log.landmarks.lastTimeBefore(time);
   }
 
   /** As {@link Landmarks#show}, by those of its pages. */

@@ -64,7 +64,7 @@ public final class RunIndex {
   private final HeapAllowance forCursors = new HeapAllowance();
   private final HeapAllowance forPending = new HeapAllowance();
   private final HeapAllowance forSearches = new HeapAllowance();
-  private final ChangeLogs changes = new ChangeLogs(this, forCursors);
+  private final ChangeLogs changes;
   private final List<Timeline> timelines = new ArrayList<>();
   private final List<Timeline> opened = new ArrayList<>();
   private final Set<Timeline> signallers = new TreeSet<>(Timeline.BY_NAME);
@@ -82,6 +82,7 @@ public final class RunIndex {
   private final Trimming trimming;
   private final ForgottenPeers forgottenPeers;
   private final Attendance attendance = new Attendance(this);
+  private final Recovery recovery = new Recovery(this);
   private final ReadingClock readingClock = new ReadingClock();
 
   private final BitSet raisedFlags = new BitSet();
@@ -128,6 +129,7 @@ public final class RunIndex {
     this.scratch = scratch;
     noMarks = new Marks(scratch);
     log = new PageLog(this, 0);
+    changes = new ChangeLogs(this, log.ring, forCursors);
     revisit = new Revisit(this);
     revisit.resize(logBytes(memoryBytes));
     cache = new BlockCache(memoryBytes / 8, forgottenPeers);
@@ -283,6 +285,10 @@ public final class RunIndex {
   /** How many bytes it has had to decode a second time, since they had left the log. */
   public long bytesReadAgain() {
     return cache.decodedBytes() + rereadBytes;
+  }
+
+  long rereadBytes() {
+    return rereadBytes;
   }
 
   void countReread(long bytes) {
@@ -606,6 +612,10 @@ public final class RunIndex {
   /** Where the index's histories start. */
   public Base base() {
     return trimming.base();
+  }
+
+  public Recovery recovery() {
+    return recovery;
   }
 
   public Revisit revisit() {

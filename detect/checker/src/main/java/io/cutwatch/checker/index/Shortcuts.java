@@ -10,6 +10,7 @@ package io.cutwatch.checker.index;
  * @param visitsToSort a search of a family then sorts its keys by their numbers
  * @param effortToYield a search that has taken so much {@link Effort} lets other watches go first
  * @param questionsPerGoBetween where {@link GoBetweens} show little, they are tried once in so many
+ * @param forcedRereadBytes every scan has a {@link Rereading}, with passes of about so many bytes
  */
 public record Shortcuts(
     int turnsBeforePrompt,
@@ -17,11 +18,23 @@ public record Shortcuts(
     int crowd,
     int visitsToSort,
     int effortToYield,
-    int questionsPerGoBetween) {
+    int questionsPerGoBetween,
+    int forcedRereadBytes) {
   public static final int OFF = Integer.MAX_VALUE;
-  public static final Shortcuts USUAL = new Shortcuts(3, 512, 8, 8, 200_000, 16);
+  public static final Shortcuts USUAL = new Shortcuts(3, 512, 8, 8, 200_000, 16, OFF);
 
   public Shortcuts withoutGoBetweens() {
-    return new Shortcuts(turnsBeforePrompt, turnsToShare, crowd, visitsToSort, effortToYield, OFF);
+    return new Shortcuts(
+        turnsBeforePrompt,
+        turnsToShare,
+        crowd,
+        visitsToSort,
+        effortToYield,
+        OFF,
+        forcedRereadBytes);
+  }
+
+  boolean forcesRereading() {
+    return forcedRereadBytes != OFF;
   }
 }

@@ -22,6 +22,11 @@ public final class Walk {
     began = goesOn ? began : NOT_BEGUN;
   }
 
+  /** The time up to which pages have been built again for it, if they are; or 0. */
+  public long rebuiltThrough() {
+    return cheapThrough == Revisit.NO_LIMIT ? 0 : cheapThrough;
+  }
+
   /** Whether to go on to this time now. If not, it ends the turn. */
   public boolean mayReach(long time) {
     if (time > cheapThrough) {

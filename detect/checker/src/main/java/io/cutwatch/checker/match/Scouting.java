@@ -17,9 +17,15 @@ import org.jspecify.annotations.Nullable;
 final class Scouting {
   private record Scout(Matchers matchers, Absentees absentees, Renewal renewal) {}
 
+  /** Longer than a burst keeps a scout behind. */
+  private static final long LOST_NANOS = 3_000_000_000L;
+
   private final Shard shard;
   private final Matchers watch;
   private @Nullable Scout scout;
+  private long recordsWhenLevel;
+  private long scoutLevelNanos;
+  private boolean isFresh;
 
   Scouting(Matchers watch) {
     this.watch = watch;
@@ -30,12 +36,17 @@ final class Scouting {
   boolean step(boolean working, long nowNanos, long allowedEffort) {
     if (scout != null) {
       scout.absentees.review();
+      scoutLevelNanos = isFresh ? nowNanos : scoutLevelNanos;
+      isFresh = false;
     }
     Watermark watermark = shard.run().watermark();
     boolean held = watermark.hasLate() && watch.areHeld();
     if (scout != null
-        && (held ? mustGiveWay(scout, nowNanos) : !working && !scout.absentees.areStillAway())) {
+        && (held ? mustGiveWay(scout, nowNanos) : isSpent(scout, working, nowNanos))) {
       recall();
+    }
+    if (!held && !working) {
+      recordsWhenLevel = shard.run().recordsRead();
     }
     if (scout == null && held) {
       var state = new Saver();
@@ -48,12 +59,26 @@ final class Scouting {
       return false;
     }
     // It would take those others' changes out of order, at many times the cost.
-    boolean busy =
-        !scout.absentees.crowdOthersOut() && takeTurn(scout.matchers, nowNanos, allowedEffort);
+    boolean rests =
+        scout.absentees.crowdOthersOut() || (isLost(scout, nowNanos) && shard.run().hasBacklog());
+    boolean busy = !rests && takeTurn(scout.matchers, nowNanos, allowedEffort);
     if (!busy) {
       scout.renewal.scoutIsLevel();
     }
+    if (!busy && !rests) {
+      scoutLevelNanos = nowNanos;
+    }
     return busy;
+  }
+
+  private boolean isSpent(Scout old, boolean watchIsWorking, long nowNanos) {
+    return !old.absentees.areStillAway()
+        && (!watchIsWorking || isLost(old, nowNanos) || shard.run().recovery().isStrained());
+  }
+
+  /** It keeps nothing on time, and takes the cores that would end the outage. */
+  private boolean isLost(Scout old, long nowNanos) {
+    return old.absentees.haveChanged() && nowNanos - scoutLevelNanos > LOST_NANOS;
   }
 
   private static boolean takeTurn(Matchers scout, long nowNanos, long allowedEffort) {
@@ -69,15 +94,15 @@ final class Scouting {
     // Copying the watch costs about an event for each history.
     int histories = shard.run().all().size();
     return old.absentees.haveChanged()
-        && (shard.run().watermark().isStalled()
-            || old.renewal.isDue(old.absentees, () -> histories + watch.eventsBehind(), nowNanos));
+        && old.renewal.isDue(old.absentees, () -> histories + watch.eventsBehind(), nowNanos);
   }
 
   private void send(Scratch scratch, Absentees absentees, Loader state) {
     var own =
         new Shard(shard.run(), scratch, shard.effort(), shard.handoffs(), shard.wake(), absentees);
-    scout = new Scout(watch.blankScout(own), absentees, new Renewal());
+    scout = new Scout(watch.blankScout(own), absentees, new Renewal(shard.run(), recordsWhenLevel));
     scout.matchers.load(state);
+    isFresh = true;
   }
 
   boolean hasScout() {

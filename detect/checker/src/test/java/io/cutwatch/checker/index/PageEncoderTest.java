@@ -72,6 +72,7 @@ class PageEncoderTest {
     var encoder =
         new PageEncoder(
             new PageEncoder.Numbering(numbers, new FlagNames()),
+            true,
             new ForgottenPeers(() -> Base.START),
             this::tell);
     var rows = new Rows();

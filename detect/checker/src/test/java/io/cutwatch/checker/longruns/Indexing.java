@@ -56,7 +56,8 @@ final class Indexing {
                 OFF,
                 OFF,
                 OFF,
-                pick(choices, 0, 16, OFF)));
+                pick(choices, 0, 16, OFF),
+                OFF));
     int ticks = pick(random, 3, LOOKS, LOOKS, 4_000);
     ticksPerLook = Math.max(1, ticks / LOOKS);
     traffic = new Traffic(seed, Seeds.kind(seed), pick(random, 4, 20, 100), 40_000, ticks, gaps);

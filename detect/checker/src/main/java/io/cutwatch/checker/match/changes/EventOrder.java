@@ -97,6 +97,11 @@ public final class EventOrder {
         && !run.facts().finished();
   }
 
+  /** Whether it is a scout's, and the event is one of an absentee's. */
+  boolean doesWithout(int timeline, long time) {
+    return absentees != null && absentees.lacks(timeline, time);
+  }
+
   /** Whether the events that should come before this one have been read. */
   boolean isReady(int timeline, long time) {
     if (!awaitsCauses) {
@@ -109,6 +114,6 @@ public final class EventOrder {
     }
     return absentees == null
         ? watermark.isReady(timeline, time)
-        : watermark.isReadyButForLate(timeline, time) && !absentees.lacks(timeline, time);
+        : watermark.isReadyButForLate(timeline, time) && !doesWithout(timeline, time);
   }
 }

@@ -6,6 +6,7 @@ import io.cutwatch.checker.index.EventCursor;
 import io.cutwatch.checker.index.FlagFilter;
 import io.cutwatch.checker.index.FlagNames;
 import io.cutwatch.checker.index.Interest;
+import io.cutwatch.checker.index.RereadChanges;
 import io.cutwatch.checker.index.RunIndex.FirstRaise;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.index.Walk;
@@ -22,13 +23,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * A cursor in the history of each process that has raised one of a share's flags. While the share
  * is behind on a process it <em>scans</em> that history, so the changes wait on disk. Once the scan
- * is level, the process's changes are <em>logged</em>: they come from the index's logs.
+ * is level, the process's changes are <em>logged</em>: they come from the index's logs. A scan that
+ * has caught up with a rereading <em>follows</em> that: they come from its logs.
  */
 final class HistoryScans {
   /** The filter passes over so many events for one unit of effort. */
   private static final int FILTERED_PER_EFFORT = 2;
 
   // In place of a logged position.
+  private static final long FOLLOWING = -3;
   private static final long NO_CURSOR = -2;
   private static final long SCANNING = -1;
 
@@ -44,6 +47,7 @@ final class HistoryScans {
   // By timeline.
   private EventCursor[] cursors = {};
   private long[] loggedThrough = {};
+  private long[] followedThrough = {};
   private long[] nextTimes = {};
   private long[] nextRanks = {};
 
@@ -51,6 +55,8 @@ final class HistoryScans {
   private final RankHeap ready = new RankHeap();
   private final RankHeap early = new RankHeap();
 
+  private @Nullable RereadChanges followed;
+  private int logged;
   private int firstRaisesSeen;
 
   /** Nothing of interest has been read after this Lamport time, so a scan ends there. */
@@ -88,6 +94,7 @@ final class HistoryScans {
           int length = cursors.length;
           cursors = Arrays.copyOf(cursors, timeline + timeline / 2 + 1);
           loggedThrough = Arrays.copyOf(loggedThrough, cursors.length);
+          followedThrough = Arrays.copyOf(followedThrough, cursors.length);
           nextTimes = Arrays.copyOf(nextTimes, cursors.length);
           nextRanks = Arrays.copyOf(nextRanks, cursors.length);
           Arrays.fill(loggedThrough, length, cursors.length, NO_CURSOR);
@@ -95,9 +102,14 @@ final class HistoryScans {
         processes.add(first.timeline());
         cursors[timeline] =
             EventCursor.after(first.timeline(), atFirstRaise ? first.time() - 1 : 0, filter);
-        loggedThrough[timeline] = 0;
+        setState(timeline, 0);
       }
     }
+  }
+
+  private void setState(int timeline, long state) {
+    logged += (state >= 0 ? 1 : 0) - (isLogged(timeline) ? 1 : 0);
+    loggedThrough[timeline] = state;
   }
 
   private long stateOf(int timeline) {
@@ -126,10 +138,70 @@ final class HistoryScans {
     processes.forEach(process -> scanFrom(process.number(), stateOf(process.number()) + 1));
   }
 
+  boolean hasLogged() {
+    return logged > 0;
+  }
+
+  boolean isLogged(int timeline) {
+    return stateOf(timeline) >= 0;
+  }
+
+  /**
+   * Whether the scans have met a rereading beyond this time, and none would have to stay behind it.
+   */
+  boolean mayFollowAfter(long time) {
+    long rebuilt = walk.rebuiltThrough();
+    return rebuilt > time
+        && rebuilt < horizon
+        && hasReady()
+        && (early.isEmpty() || nextTimes[early.top()] > rebuilt);
+  }
+
+  /** From now on, each scan that is level with the rereading follows it. */
+  void follow(RereadChanges reread) {
+    followed = reread;
+    List.of(ready.removeAll(), early.removeAll())
+        .forEach(timelines -> Arrays.stream(timelines).forEach(this::place));
+  }
+
+  /** Whether this event of the rereading's logs is one that no scan has given, or will. */
+  boolean acceptsFollowed(int timeline, long position) {
+    return stateOf(timeline) == FOLLOWING && position > followedThrough[timeline];
+  }
+
+  /** All that the rereading has listed so far has been taken from its logs. */
+  void passListed(RereadChanges reread) {
+    for (int timeline = 0; timeline < loggedThrough.length; timeline++) {
+      if (loggedThrough[timeline] == FOLLOWING) {
+        followedThrough[timeline] =
+            Math.max(followedThrough[timeline], reread.listedPosition(timeline));
+        nextTimes[timeline] = Math.max(nextTimes[timeline], reread.listedTime(timeline) + 1);
+      }
+    }
+  }
+
+  boolean hasNothingAfter(long time) {
+    return horizon <= time;
+  }
+
+  /** Scans each timeline that follows, from its first pending change or else from where it is. */
+  void stopFollowing(PendingChanges pending) {
+    followed = null;
+    walk.beginTurn(true);
+    for (int timeline = 0; timeline < loggedThrough.length; timeline++) {
+      if (loggedThrough[timeline] == FOLLOWING) {
+        Change first = pending.firstOf(timeline);
+        cursors[timeline].skipThrough(
+            first == null ? followedThrough[timeline] : first.position() - 1);
+        queue(timeline);
+      }
+    }
+  }
+
   /** Looks again at which scans have a ready event. */
   void review() {
     boolean held = shard.absentees() == null && shard.run().watermark().hasLate();
-    walk.beginTurn(!ready.isEmpty() || (held && !early.isEmpty()));
+    walk.beginTurn(followed != null || !ready.isEmpty() || (held && !early.isEmpty()));
     if (!early.isEmpty()) {
       for (int timeline : early.removeAll()) {
         place(timeline);
@@ -148,12 +220,12 @@ final class HistoryScans {
     effort.spend((reached - from) / FILTERED_PER_EFFORT);
     cursor.chargeBlocksTo(effort);
     if (hasMore(cursor)) {
-      loggedThrough[timeline] = SCANNING;
+      setState(timeline, SCANNING);
       nextTimes[timeline] = cursor.time();
       nextRanks[timeline] = order.rank(cursor.time(), cursor.wall(), cursor.raises());
       place(timeline);
     } else {
-      loggedThrough[timeline] = 0;
+      setState(timeline, 0);
       cursor.skipAll();
     }
   }
@@ -168,8 +240,13 @@ final class HistoryScans {
   }
 
   private void place(int timeline) {
-    (order.isReady(timeline, nextTimes[timeline]) ? ready : early)
-        .add(timeline, nextRanks[timeline]);
+    if (followed != null && nextTimes[timeline] > followed.listedTime(timeline)) {
+      loggedThrough[timeline] = FOLLOWING;
+      followedThrough[timeline] = cursors[timeline].position() - 1;
+    } else {
+      (order.isReady(timeline, nextTimes[timeline]) ? ready : early)
+          .add(timeline, nextRanks[timeline]);
+    }
   }
 
   private boolean isOfInterest(FirstRaise first) {
@@ -208,20 +285,30 @@ final class HistoryScans {
   @Nullable Change take() {
     int timeline = ready.top();
     EventCursor cursor = cursors[timeline];
-    if (cursor.isFarBehind() && !walk.mayReach(nextTimes[timeline])) {
+    if (followed == null && cursor.isFarBehind() && !walk.mayReach(nextTimes[timeline])) {
       return null;
     }
     ready.removeTop();
     Change change =
         isOfInterest(timeline, cursor) ? Change.of(shard.run(), timeline, cursor.entry()) : null;
     cursor.skip();
-    queue(timeline);
+    if (followed != null && followed.endsAt(timeline, cursor.passed())) {
+      // A look at the next event would decode a block.
+      loggedThrough[timeline] = FOLLOWING;
+      followedThrough[timeline] = cursor.passed();
+      nextTimes[timeline] = followed.listedTime(timeline) + 1;
+    } else {
+      queue(timeline);
+    }
     return change;
   }
 
   /** No scan has anything left of this process up to this time. */
   long through(Timeline process) {
     int timeline = process.number();
+    if (stateOf(timeline) == FOLLOWING) {
+      return Math.min(nextTimes[timeline] - 1, process.known());
+    }
     return stateOf(timeline) == SCANNING ? cursors[timeline].through() : process.known();
   }
 
@@ -230,9 +317,14 @@ final class HistoryScans {
     return shard.run().firstRaisesIn(base, firstRaisesSeen).noneMatch(this::isOfInterest)
         && processes.stream()
             .map(Timeline::number)
-            .allMatch(
-                number ->
-                    (logsFollowed && stateOf(number) >= 0) || cursors[number].hasPassed(base));
+            .allMatch(number -> (logsFollowed && stateOf(number) >= 0) || hasPassed(number, base));
+  }
+
+  private boolean hasPassed(int timeline, Base base) {
+    return stateOf(timeline) == FOLLOWING
+        ? followedThrough[timeline]
+            >= base.cutoff(shard.run().numbered(timeline).history()).position()
+        : cursors[timeline].hasPassed(base);
   }
 
   List<Timeline> processes() {
@@ -247,6 +339,8 @@ final class HistoryScans {
       EventCursor cursor = cursors[process.number()];
       if (first != null) {
         cursor.skipThrough(first.position() - 1);
+      } else if (stateOf(process.number()) == FOLLOWING) {
+        cursor.skipThrough(followedThrough[process.number()]);
       } else if (stateOf(process.number()) != SCANNING) {
         cursor.skipAll();
       }

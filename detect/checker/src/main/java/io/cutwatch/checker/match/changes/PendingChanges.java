@@ -27,6 +27,7 @@ final class PendingChanges {
 
   private int next;
   private int readyEnd;
+  private boolean hasAnyOfAbsentees;
 
   // The changes of each timeline as a linked list, made only when somebody asks.
   private @Nullable Int2IntHashMap firstByTimeline;
@@ -47,16 +48,25 @@ final class PendingChanges {
    * many steps for its causes, so it is sorted only once it is ready.
    */
   void arrange(Change[] added) {
+    arrange(added, Long.MAX_VALUE);
+  }
+
+  /** Those after this time are not ready. Returns whether all the others are. */
+  boolean arrange(Change[] added, long through) {
     int held = size();
     Change[] all = Arrays.copyOfRange(changes, next, next + held + added.length);
     System.arraycopy(added, 0, all, held, added.length);
     keyBytes = keyBytesOf(all, keyBytes == 0 ? held : 0);
     int ready = 0;
+    boolean areAllReady = true;
     for (int i = 0; i < all.length; i++) {
       Change change = all[i];
-      if (order.isReady(change.timeline(), change.time())) {
+      if (change.time() <= through && order.isReady(change.timeline(), change.time())) {
         all[i] = all[ready];
         all[ready++] = change;
+      } else {
+        areAllReady &= change.time() > through;
+        hasAnyOfAbsentees |= order.doesWithout(change.timeline(), change.time());
       }
     }
     changes = all;
@@ -65,6 +75,7 @@ final class PendingChanges {
     sort(0, ready);
     firstByTimeline = null;
     reserve(0, 0);
+    return areAllReady;
   }
 
   private static long keyBytesOf(Change[] all, int from) {
@@ -111,8 +122,17 @@ final class PendingChanges {
     return Math.max(next, readyEnd) < changes.length;
   }
 
+  /** Those will never be ready, and so had best wait in their histories. */
+  boolean hasAnyOfAbsentees() {
+    return hasAnyOfAbsentees;
+  }
+
   boolean hasPassed(Base base) {
     return Arrays.stream(changes, next, changes.length).noneMatch(change -> change.isIn(base));
+  }
+
+  long firstTime() {
+    return changes[next].time();
   }
 
   long firstRank() {
@@ -143,6 +163,7 @@ final class PendingChanges {
     next = 0;
     readyEnd = 0;
     keyBytes = 0;
+    hasAnyOfAbsentees = false;
     firstByTimeline = null;
     nextOfTimeline = new int[0];
     heap.release();

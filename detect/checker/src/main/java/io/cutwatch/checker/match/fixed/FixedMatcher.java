@@ -126,7 +126,7 @@ public final class FixedMatcher implements Matcher {
     Timeline awaited = starved == null ? elimination.awaited() : starved.timeline();
     walking &= outcome == Outcome.INTERRUPTED;
     walk.beginTurn(walking || (awaited != null && run.watermark().isLate(awaited)));
-    if (walking && !walk.mayReach(elimination.latestStart())) {
+    if (walking && !mayWalkOn()) {
       return true;
     }
     boolean rested = nowNanos - undecidedNanos >= Math.min(MAX_REST_NANOS, restNanos);
@@ -147,6 +147,12 @@ public final class FixedMatcher implements Matcher {
       return prove(requireNonNull(watch.find(instance, parts)));
     }
     return outcome == Outcome.INTERRUPTED;
+  }
+
+  /** It tells the rereading where it is even while its parts are busy, so as to be waited for. */
+  private boolean mayWalkOn() {
+    boolean partsAreLevel = keepUp.stayWithWalk();
+    return walk.mayReach(elimination.latestStart()) && partsAreLevel;
   }
 
   private void keepBehindSlabs(Intervals latest) {

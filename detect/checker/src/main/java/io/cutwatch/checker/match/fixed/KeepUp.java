@@ -65,6 +65,8 @@ final class KeepUp {
   private boolean due;
   private int nextPart;
   private int round;
+  private long landmarkOnWalk;
+  private int nextOnWalk;
 
   /** Whether all parts that can leap later are left to do so, but those whose turn it is. */
   private boolean lazy;
@@ -79,6 +81,7 @@ final class KeepUp {
     run = shard.run();
     clock = run.readingClock();
     this.parts = parts;
+    nextOnWalk = parts.size();
     this.elimination = elimination;
     restNanos = LEAST_REST_NANOS + Math.floorMod(hash, LEAST_REST_NANOS / 2);
   }
@@ -120,6 +123,23 @@ final class KeepUp {
     due &= !lazy || nextPart < parts.size() || hasOldHead;
   }
 
+  /**
+   * For a watch that walks behind a rereading. No part could leap, so at each landmark all take
+   * their events, before those leave its pages. Returns false if the effort ran out.
+   */
+  boolean stayWithWalk() {
+    long landmark = run.revisit().lastLandmarkBefore(elimination.latestStart());
+    if (nextOnWalk == parts.size() && landmark > landmarkOnWalk) {
+      landmarkOnWalk = landmark;
+      nextOnWalk = 0;
+      failuresLeft = 0;
+    }
+    while (nextOnWalk < parts.size() && dropEarly(parts.get(nextOnWalk))) {
+      nextOnWalk++;
+    }
+    return nextOnWalk == parts.size();
+  }
+
   boolean isWide() {
     return parts.size() >= run.thresholds().partsToSkipAhead();
   }
@@ -127,11 +147,7 @@ final class KeepUp {
   /** False if the effort ran out. */
   private boolean visit(StreamedIntervals part) {
     leap(part);
-    while (part.findHead() && !part.isOpen() && endsTooSoon(part)) {
-      effort.spend(DROP_EFFORT);
-      part.drop();
-    }
-    if (part.isPaused()) {
+    if (!dropEarly(part)) {
       return false;
     }
     hasOldHead |= part.hasHead() && !part.isOpen() && part.end() <= through();
@@ -139,6 +155,15 @@ final class KeepUp {
       part.prepareToLeap();
     }
     return true;
+  }
+
+  /** False if the effort ran out. */
+  private boolean dropEarly(StreamedIntervals part) {
+    while (part.findHead() && !part.isOpen() && endsTooSoon(part)) {
+      effort.spend(DROP_EFFORT);
+      part.drop();
+    }
+    return !part.isPaused();
   }
 
   /** Call before the elimination, which would read all intervals of the parts that sat out. */
