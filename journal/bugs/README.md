@@ -267,6 +267,7 @@ their file names.
 - [Resting cursors keep blocks that the cache has dropped](cursors-keep-dropped-blocks.md)
 - [A shipper that was cut off went by old comparisons of its clock](cut-off-shipper-skips-the-clock-check.md)
 - [A damaged piece of the cache was never replaced](damaged-cache-piece-is-never-replaced.md)
+- [`DamagedLedgerTest` failed on a busy machine](damaged-ledger-test-on-a-busy-machine.md)
 - [A voter sent its snapshot unchecked](damaged-snapshot-is-sent.md)
 - [A damaged snapshot was copied to a new voter](damaged-snapshot-spreads.md)
 - [What a death began before a re-arming belonged to neither arming](death-before-a-rearming-lost.md)
@@ -285,6 +286,7 @@ their file names.
 - [A death just after a base's cut gave a needless gap](died-unseen-after-a-base.md)
 - [A half-written segment stayed until the next start](draft-outlives-its-failed-removal.md)
 - [A shipper that refused a run's spools vouched for them on SIGTERM](drain-confirms-spools-of-another-cluster.md)
+- [Drifting clocks held detections back for minutes](drifting-clocks-hold-detections-back.md)
 - [Ended armings still ran a node out of heap](ended-armings-exhaust-heap.md)
 - [An outage of 12 s left detections unproven for good](evidence-lost-while-holders-are-silent.md)
 - [A process that replaced itself matched itself](exec-without-aslr-false-alarm.md)

@@ -10,4 +10,4 @@ Moving one machine's clock by 0.6 ms a second for 30 s stopped another such run:
 **Test.** `RunClocksTest` counted 10,000 looks for 100 hosts before it.
 
 **What is left.** In one run with the fix, the ledger kept up. But news of the clocks has the timed watches checked again, and can restart a checker, so the racers fell up to two minutes behind.
-That run had no false alarm. One plant of 1,430 never came, and two watches did not end as the service's record implies. A breach makes gaps of timed matches, which would explain both, but the report was not read.
+That run had no false alarm, but one plant never came and two verdicts differed. [A later page](drifting-clocks-hold-detections-back.md) has the causes.

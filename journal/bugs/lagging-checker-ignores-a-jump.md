@@ -10,6 +10,8 @@ Found by the tester of the clocks, a model.
 
 **Not chosen.** A barrier before each detection costs a round trip every time. Merely dropping the detection is unsafe, since a snapshot or a base that is being made may count on it.
 
+It has since been [made safe](drifting-clocks-hold-detections-back.md) where neither does.
+
 **Cost.** A few bytes in each log entry, and a restart of the checker if such a detection is on its way when the clocks change.
 
 **Test.** `RunCheckerTest.whatWasFoundBeforeTheNewsOfAJumpIsRecordedOnlyIfItStillHolds`.

@@ -68,6 +68,7 @@ final class TestCluster implements AutoCloseable {
   static final String WATCH = "clash";
   static final long WATCH_ID = 1;
   private static final Duration PATIENCE = Duration.ofSeconds(60);
+  private static final long MOST_BYTES_BEFORE_A_SNAPSHOT = 64 << 20;
 
   /** A loopback address of its own, or another test might take the port of a node that is down. */
   private final String host =
@@ -293,15 +294,25 @@ final class TestCluster implements AutoCloseable {
     }
   }
 
-  /** Commits bulk that leaves no trace in the state, until these voters purge their logs. */
+  /**
+   * Commits bulk that leaves no trace in the state, until these voters purge their logs. That takes
+   * as long as the machine does, so the time limit is on each commit, and on the purge once it is
+   * due.
+   */
   void outgrowTheLog(int... nodes) {
     var bulk = new Command.RecordDetections.Encoded("", new byte[256 << 10]);
-    until(
+    BooleanSupplier purgedAfterMore =
         () -> {
           done(node(nodes[0]).submit(new Command.RecordDetections(RUN, -1, List.of(bulk))));
           return IntStream.of(nodes)
               .allMatch(node -> hasSnapshot(node) && has(node, "log_(0-.*|inprogress_0)", false));
-        });
+        };
+    for (long bytes = 0; bytes < MOST_BYTES_BEFORE_A_SNAPSHOT; bytes += bulk.bytes().length) {
+      if (purgedAfterMore.getAsBoolean()) {
+        return;
+      }
+    }
+    until(purgedAfterMore);
   }
 
   void purgeLogsBeyond(long index, int... nodes) {
