@@ -126,8 +126,18 @@ public final class ClockEntries {
       wholeAbove = frontier.leastKnownOfThoseHeardAfter(wholeFor);
     }
     reach(past, target.number(), event);
+    reachLastHearer(past, target.number(), event);
     close(past, event, wholeAbove);
     return met ? Answer.YES : past.missingAbove(event);
+  }
+
+  /** The pages may no longer show who heard of a process that fell silent long ago. */
+  private void reachLastHearer(Cone past, int target, long event) {
+    int hearer = PackedPoint.timeline(frontier.lastHearer(target));
+    long heardAt = PackedPoint.time(frontier.lastHearer(target));
+    if (event <= frontier.lastHeard(target) && heardAt <= point && frontier.isDirect(hearer)) {
+      reach(past, hearer, heardAt);
+    }
   }
 
   /** As {@link Cone#reaches}, for the cone of one point at this time. */

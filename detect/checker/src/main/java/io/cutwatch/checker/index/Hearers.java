@@ -50,7 +50,8 @@ public final class Hearers {
       return false;
     }
     resume(sender, first);
-    return time > Math.max(log.startTime, log.frontier.lastOmitted(sender));
+    return time > Math.max(log.startTime, log.frontier.lastOmitted(sender))
+        || time > run.frontier().lastHeard(sender);
   }
 
   /** Goes to a row that {@link #nextRow} gave, for the same latest time as the last move. */
