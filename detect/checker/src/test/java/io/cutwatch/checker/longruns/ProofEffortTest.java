@@ -3,17 +3,17 @@ package io.cutwatch.checker.longruns;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cutwatch.checker.TaskRunner;
-import io.cutwatch.checker.longruns.Relay.Shape;
 import io.cutwatch.checker.MemoryPageFile;
+import io.cutwatch.checker.TaskRunner;
 import io.cutwatch.checker.base.Base;
+import io.cutwatch.checker.index.Hearers;
+import io.cutwatch.checker.index.Receives;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Thresholds;
+import io.cutwatch.checker.longruns.Relay.Shape;
 import io.cutwatch.checker.scratch.Pager;
 import io.cutwatch.checker.scratch.ScratchFile;
 import io.cutwatch.checker.scratch.SpareMemory;
-import io.cutwatch.checker.index.Hearers;
-import io.cutwatch.checker.index.Receives;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -64,7 +64,8 @@ class ProofEffortTest {
     List<Actor> clients = List.copyOf(relay.actors.subList(0, 50));
     Actor hung = relay.add();
     relay.actors.forEach(each -> each.set("started", true, null));
-    IntStream.range(0, keys).forEach(key -> hung.set("lock", new byte[] {(byte) ('0' + key)}, true, null));
+    IntStream.range(0, keys)
+        .forEach(key -> hung.set("lock", new byte[] {(byte) ('0' + key)}, true, null));
     clients.get(0).accept(hung.stamp());
     relay.play(2_000);
     for (int turn = 0; turn < keys * clients.size(); turn++) {

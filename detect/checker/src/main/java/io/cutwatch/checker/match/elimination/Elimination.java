@@ -321,8 +321,9 @@ public final class Elimination {
         continue;
       }
       List<Obstacle> found = hazard.examine(heads);
-      found.stream().filter(each -> each.gap() != null).forEach(undecidable::add);
-      if (meet(found.stream().filter(each -> each.gap() == null).toList(), mayPassOver)) {
+      List<Obstacle> decidable = new ArrayList<>();
+      found.forEach(each -> (each.gap() == null ? decidable : undecidable).add(each));
+      if (meet(decidable, mayPassOver)) {
         return false;
       }
     }

@@ -15,7 +15,6 @@ import java.util.Objects;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,8 +36,12 @@ final class LatestStart {
   LatestStart(Collection<Start> all, Clocks clocks) {
     this.clocks = clocks;
     this.all = all;
-    opening = all.stream().allMatch(Start::opening);
-    starts = all.stream().filter(start -> opening || !start.opening()).toList();
+    starts = new ArrayList<>(all);
+    starts.removeIf(Start::opening);
+    opening = starts.isEmpty();
+    if (opening) {
+      starts.addAll(all);
+    }
     earliest = contenders(Start::earliest);
     latest = contenders(Start::latest);
   }
@@ -56,14 +59,17 @@ final class LatestStart {
 
   private List<Reading> contenders(Function<Start, Reading> bound) {
     Comparator<Reading> order = opening ? BY_TIME.reversed() : BY_TIME;
-    long best = starts.stream().map(bound).max(order).orElseThrow().micros();
+    List<Reading> readings = new ArrayList<>();
+    starts.forEach(start -> readings.add(bound.apply(start)));
+    long best = Collections.max(readings, order).micros();
     long from = clocks.earliest(clocks.earliest(best, 0, Distance.APART), 0, Distance.APART);
     long to = clocks.latest(clocks.latest(best, 0, Distance.APART), 0, Distance.APART);
     Map<Object, Reading> byHost = new HashMap<>();
-    starts.stream()
-        .map(bound)
-        .filter(reading -> from <= reading.micros() && reading.micros() <= to)
-        .forEach(each -> byHost.merge(each.process().host(), each, BinaryOperator.maxBy(order)));
+    for (Reading each : readings) {
+      if (from <= each.micros() && each.micros() <= to) {
+        byHost.merge(each.process().host(), each, BinaryOperator.maxBy(order));
+      }
+    }
     return List.copyOf(byHost.values());
   }
 
@@ -155,7 +161,11 @@ final class LatestStart {
   }
 
   private long combine(List<Reading> readings, ToLongFunction<Reading> onOneClock) {
-    LongStream times = readings.stream().mapToLong(onOneClock);
-    return (opening ? times.min() : times.max()).orElseThrow();
+    long best = onOneClock.applyAsLong(readings.get(0));
+    for (int i = 1; i < readings.size(); i++) {
+      long time = onOneClock.applyAsLong(readings.get(i));
+      best = opening ? Math.min(best, time) : Math.max(best, time);
+    }
+    return best;
   }
 }

@@ -83,21 +83,22 @@ public final class LeastBinding {
     Binding least = Objects.requireNonNullElse(find(pattern, instance, spelling, others), known);
     Map<String, String> values = new LinkedHashMap<>();
     Map<String, String> namesakes = new LinkedHashMap<>();
+    boolean hasNamesakes = hasNamesakes(instance);
     for (int number = 0; number < pattern.variables().size(); number++) {
       if (pattern.proxies().isProxy(number)) {
         continue;
       }
       String variable = pattern.variables().get(number);
       Timeline process = pattern.isProcess(number) ? least.process(number) : null;
-      String label = process == null ? null : labelIfNeeded(process, instance);
-      boolean isKey = pattern.isKey(variable);
+      String label = process == null || !hasNamesakes ? null : labelIfNeeded(process, instance);
+      boolean isKey = label != null && pattern.isKey(variable);
       values.put(
           variable, label != null && !isKey ? label : Objects.requireNonNull(least.text(number)));
-      if (label != null && isKey) {
+      if (isKey) {
         namesakes.put(Detection.WHICH_NAMESAKE + "$" + variable, label);
       }
     }
-    if (values.isEmpty() || !hasNamesakes(instance)) {
+    if (values.isEmpty() || !hasNamesakes) {
       return values;
     }
     for (Atom atom : pattern.atoms()) {

@@ -12,10 +12,11 @@ import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.HistoryIds;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.Collectors;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,11 +50,7 @@ record CutMember(
         return null;
       }
     }
-    Map<String, Long> histories =
-        sorted.stream()
-            .map(Intervals::timeline)
-            .distinct()
-            .collect(Collectors.groupingBy(Timeline::process, Collectors.counting()));
+    Set<String> sharedNames = sharedNamesOf(sorted);
     var tails = new UnreadTails(shard, heads);
     List<CutMember> members = new ArrayList<>();
     List<Intervals> group =
@@ -66,7 +63,7 @@ record CutMember(
       boolean inGroup = member.inGroup() != null;
       var entry =
           new CutEntry(
-              Proof.label(timeline, histories.getOrDefault(timeline.process(), 0L) > 1),
+              Proof.label(timeline, sharedNames.contains(timeline.process())),
               HistoryIds.format(timeline.history()),
               numbers[members.size()],
               head.isNumberABound(),
@@ -100,6 +97,19 @@ record CutMember(
               entry));
     }
     return members;
+  }
+
+  /** The heads are sorted by name. */
+  private static Set<String> sharedNamesOf(List<Intervals> heads) {
+    Set<String> shared = new HashSet<>();
+    for (int i = 1; i < heads.size(); i++) {
+      Timeline one = heads.get(i - 1).timeline();
+      Timeline next = heads.get(i).timeline();
+      if (one != next && one.process().equals(next.process())) {
+        shared.add(one.process());
+      }
+    }
+    return shared;
   }
 
   private static boolean hasStartingEvent(Intervals head) {

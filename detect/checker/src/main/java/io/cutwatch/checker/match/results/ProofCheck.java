@@ -6,11 +6,10 @@ import io.cutwatch.model.Clocks.Distance;
 import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.Detection;
 import io.cutwatch.watch.Condition;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,13 +36,26 @@ public final class ProofCheck {
 
   private static boolean outlast(
       List<CutEntry> ends, List<CutEntry> starts, @Nullable Map<String, Long> join) {
-    Map<String, Long> untils =
-        ends.stream()
-            .filter(entry -> !entry.neverEnds())
-            .collect(Collectors.toMap(CutEntry::process, CutEntry::until, Math::min));
-    return Stream.concat(Stream.ofNullable(join), starts.stream().map(CutEntry::clock))
-        .flatMap(clock -> clock.entrySet().stream())
-        .allMatch(heard -> heard.getValue() < untils.getOrDefault(heard.getKey(), Long.MAX_VALUE));
+    Map<String, Long> untils = new HashMap<>();
+    for (CutEntry entry : ends) {
+      if (!entry.neverEnds()) {
+        untils.merge(entry.process(), entry.until(), Math::min);
+      }
+    }
+    boolean outlast = join == null || isBelow(join, untils);
+    for (CutEntry start : starts) {
+      outlast &= isBelow(start.clock(), untils);
+    }
+    return outlast;
+  }
+
+  private static boolean isBelow(Map<String, Long> clock, Map<String, Long> untils) {
+    for (Map.Entry<String, Long> heard : clock.entrySet()) {
+      if (heard.getValue() >= untils.getOrDefault(heard.getKey(), Long.MAX_VALUE)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private static boolean isInTime(
