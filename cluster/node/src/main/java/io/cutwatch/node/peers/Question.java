@@ -19,7 +19,7 @@ public record Question(String run, @Nullable String watch, long detection, List<
   public static final Duration PATIENCE = Duration.ofSeconds(6);
 
   /** For a series' first answer. A busy checker gives a question one slice for each long step. */
-  public static final Duration PATIENCE_FOR_EVIDENCE = Duration.ofSeconds(60);
+  public static final Duration PATIENCE_FOR_EVIDENCE = Duration.ofSeconds(20);
 
   public Question {
     if (processes.size() > Excerpt.MAX_DETAILED) {

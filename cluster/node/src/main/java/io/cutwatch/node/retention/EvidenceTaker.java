@@ -35,6 +35,7 @@ import io.cutwatch.wire.Placement;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -68,9 +69,6 @@ final class EvidenceTaker {
 
   private static final int READ_PER_FREED = 8;
 
-  /** What has been verified is explained for so long after the deadline. */
-  private static final long EXPLAINING_NANOS = Duration.ofMinutes(1).toNanos();
-
   private final Retainer.Parts parts;
   private final HistorySource histories;
   private final Map<Identity, Verification> verified;
@@ -88,11 +86,19 @@ final class EvidenceTaker {
     }
   }
 
-  private record Verified(Choice choice, Verification result) {}
+  private record Verified(Choice choice, Verification result) {
+    boolean isRefuted() {
+      return result.outcome() == Outcome.REFUTED;
+    }
+  }
+
+  private static final class OutOfTime extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
 
   /**
    * {@code verified} has the detections that earlier tries have verified, and gets more. After the
-   * deadline, a large run gets evidence only of each watch's first detection.
+   * deadline, a large run gets no more evidence.
    */
   EvidenceTaker(
       Retainer.Parts parts,
@@ -135,10 +141,21 @@ final class EvidenceTaker {
         && !freesEnough(dropped, trimmedTo)) {
       return false;
     }
+    try {
+      takeInBatches(chosen, turn);
+    } catch (OutOfTime expected) {
+      // The rest get none.
+    }
+    chosen.forEach(this::refuseIfRefuted);
+    return true;
+  }
+
+  private void takeInBatches(List<Choice> chosen, Lock turn) {
     List<Choice> batch = new ArrayList<>();
     long bytes = 0;
-    for (Choice choice : chosen) {
-      if (isDue(choice) && !isTooLate(choice, 0)) {
+    for (Choice choice :
+        chosen.stream().sorted(Comparator.comparing(each -> each.earlier() > 0)).toList()) {
+      if (isDue(choice)) {
         batch.add(choice);
         bytes += choice.detection().bytes().length;
       }
@@ -151,8 +168,6 @@ final class EvidenceTaker {
     if (!batch.isEmpty()) {
       take(batch, turn);
     }
-    chosen.forEach(this::refuseIfRefuted);
-    return true;
   }
 
   /** That is a bug of the checker or the verifier, and only the history can tell which. */
@@ -191,10 +206,10 @@ final class EvidenceTaker {
    * The later a trim is, the more its passes read, so one that has fallen behind would never catch
    * up.
    */
-  private boolean isTooLate(Choice choice, long laterNanos) {
-    return choice.earlier() > 0
-        && parts.scheduler().nanoTime() - deadlineNanos >= laterNanos
-        && keptBytes() > SLIGHT_BYTES;
+  private void stopIfOutOfTime() {
+    if (parts.scheduler().nanoTime() - deadlineNanos >= 0 && keptBytes() > SLIGHT_BYTES) {
+      throw new OutOfTime();
+    }
   }
 
   private long bytesInCut(StoredBase base) {
@@ -219,6 +234,7 @@ final class EvidenceTaker {
   }
 
   private void take(List<Choice> batch, Lock turn) {
+    stopIfOutOfTime();
     Map<Identity, Verification> results = new HashMap<>(verified);
     List<Choice> fresh =
         batch.stream().filter(each -> !results.containsKey(Identity.of(each))).toList();
@@ -229,9 +245,13 @@ final class EvidenceTaker {
         batch.stream()
             .map(each -> new Verified(each, Objects.requireNonNull(results.get(Identity.of(each)))))
             .collect(Collectors.toCollection(ArrayList::new));
+    left.sort(Comparator.comparing(each -> !each.isRefuted()));
     while (!left.isEmpty()) {
+      if (!left.get(0).isRefuted()) {
+        stopIfOutOfTime();
+      }
       List<Verified> next = left.subList(0, Math.min(PER_CALL, left.size()));
-      next.removeIf(each -> !isDue(each.choice()) || isTooLate(each.choice(), EXPLAINING_NANOS));
+      next.removeIf(each -> !isDue(each.choice()));
       if (!next.isEmpty()) {
         List<Explained> answers = explain(next);
         keep(next, answers);
@@ -279,6 +299,7 @@ final class EvidenceTaker {
         StoredRun.of(parts.debugger(), run.name(), () -> lengths)
             .readingFrom(
                 (history, offset, length) -> {
+                  stopIfOutOfTime();
                   byte[] bytes = new byte[length];
                   histories.read(history, offset, bytes, length);
                   return bytes;

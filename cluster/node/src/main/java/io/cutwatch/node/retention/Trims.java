@@ -36,7 +36,10 @@ final class Trims {
   /** After failures for so long, a trim goes ahead if it may be what frees a full disk. */
   private static final long EVIDENCE_PATIENCE_MICROS = 120_000_000;
 
-  /** Evidence may put a trim off by the retention, and by so much more. */
+  /** A try has as long as the retention for its evidence, and at least this. */
+  private static final long LEAST_EVIDENCE_MICROS = 30_000_000;
+
+  /** All tries together may put a trim off by the retention, and by so much more. */
   private static final long EVIDENCE_GRACE_MICROS = 60_000_000;
 
   private static final long FULL_SOON_SECONDS = 300;
@@ -128,7 +131,10 @@ final class Trims {
     takingEvidence = true;
     takingSinceMicros = nowMicros;
     activity.advanced();
-    long deadlineMicros = dueMicros(dated) + retainMicros + EVIDENCE_GRACE_MICROS;
+    long deadlineMicros =
+        Math.min(
+            nowMicros + Math.max(LEAST_EVIDENCE_MICROS, retainMicros),
+            dueMicros(dated) + retainMicros + EVIDENCE_GRACE_MICROS);
     background.execute(
         () -> {
           try {

@@ -250,9 +250,8 @@ class EvidenceTakerTest {
   /** Its stores claim more history than they can give, so no pass over it ends. */
   @ParameterizedTest
   @CsvSource({"129, true", "127, false"})
-  void aLargeRunWhoseTrimIsLongOverdueGoesOnWithEvidenceOfFirstDetectionsAlone(
+  void aLargeRunWhoseTrimIsLongOverdueGoesOnWithoutEvidence(
       long keptMebibytes, boolean trims, @TempDir Path root) {
-    keepEvidenceOfTheFirst("verified");
     host.close(); // A checker could not read this base.
     commit(new Command.PutBasePiece("r", 1, 0, new byte[1]));
     commit(new Command.CommitBase("r", 1, 0, 1, 2, List.of()));
@@ -270,6 +269,27 @@ class EvidenceTakerTest {
     }
 
     assertThat(real.view().run("r").retention().oldest().number()).isEqualTo(trims ? 1 : 0);
+  }
+
+  @Test
+  void aPassOverALargeRunStopsAtItsDeadlineAndKeepsNoEvidence() {
+    Run run = real.view().run("r");
+    answers.put("histories", List.of(new Peer.Held(1, "a", 129 << 20, 0)));
+    answers.put("nanoTime", 0L);
+    var evidence = new EvidenceTaker(parts, parts.historiesOf("r"), verified, run, run.retention(), 1);
+    var base = new Retention.StoredBase(1, 1, 2, run.watch("w").id(), DETECTIONS);
+    var slowTurn =
+        new ReentrantLock() {
+          @Override
+          public void lock() {
+            super.lock();
+            answers.put("nanoTime", 1L);
+          }
+        };
+    taker = Thread.currentThread();
+
+    assertThat(evidence.takeBefore(base, 0, slowTurn)).isTrue();
+    assertThat(calls).doesNotContain("read", "explainAll", "submit");
   }
 
   private static List<Address> deadNodes(int count) throws IOException {
