@@ -38,6 +38,7 @@ final class Compaction {
   private static final long SLIGHT_BYTES = 8L << 20;
 
   private static final int NEW_PER_PRELUDE = 4;
+  private static final int OLD_PER_NEW_HISTORY = 16;
   private static final int MAX_NAMED = 3;
 
   private final Ledger ledger;
@@ -188,7 +189,13 @@ final class Compaction {
         lengths.entrySet().stream()
             .mapToLong(h -> h.getValue() - from.cutoff(h.getKey()).offset())
             .sum();
-    if (newest.equals(parent) && !isWorthwhile(newBytes, from.preludeBytes())) {
+    long newHistories =
+        lengths.keySet().stream()
+            .filter(history -> from.cutoff(history).offset() == 0 && !from.forgotten().has(history))
+            .count();
+    if (newest.equals(parent)
+        && !isWorthwhile(newBytes, from.preludeBytes())
+        && !keepsUpWithProcesses(newHistories, Math.max(leastForgotten, from.cutoffs().size()))) {
       return List.of();
     }
     var maker = new BaseMaker(from, stored, lengths, run.facts(), needs);
@@ -248,5 +255,13 @@ final class Compaction {
    */
   static boolean isWorthwhile(long newBytes, long preludeBytes) {
     return preludeBytes <= Math.max(SLIGHT_BYTES, newBytes / NEW_PER_PRELUDE);
+  }
+
+  /**
+   * It takes about four bases to forget a process. If those waited for history alone, a quiet run's
+   * preludes would grow meanwhile, and each wait would be longer than the last.
+   */
+  static boolean keepsUpWithProcesses(long newHistories, long oldHistories) {
+    return OLD_PER_NEW_HISTORY * newHistories >= oldHistories;
   }
 }

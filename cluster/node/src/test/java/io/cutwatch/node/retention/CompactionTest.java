@@ -32,6 +32,12 @@ class CompactionTest {
   }
 
   @Test
+  void aSixteenthMoreProcessesAreWorthABaseHoweverLittleTheyWrote() {
+    assertThat(Compaction.keepsUpWithProcesses(1_499, 24_000)).isFalse();
+    assertThat(Compaction.keepsUpWithProcesses(1_500, 24_000)).isTrue();
+  }
+
+  @Test
   void aCutIsDatedAfterItsHistoryWasListed() {
     var micros = new AtomicLong(1_000_000);
     Peer slow =

@@ -276,7 +276,8 @@ class EvidenceTakerTest {
     Run run = real.view().run("r");
     answers.put("histories", List.of(new Peer.Held(1, "a", 129 << 20, 0)));
     answers.put("nanoTime", 0L);
-    var evidence = new EvidenceTaker(parts, parts.historiesOf("r"), verified, run, run.retention(), 1);
+    var evidence =
+        new EvidenceTaker(parts, parts.historiesOf("r"), verified, run, run.retention(), 1);
     var base = new Retention.StoredBase(1, 1, 2, run.watch("w").id(), DETECTIONS);
     var slowTurn =
         new ReentrantLock() {
