@@ -35,4 +35,4 @@ The median host lost 8%, a tenth of them over 27%, and the worst 45%. The [toler
 
 ## A thousand hosts
 
-That has not been run with this design.
+Before hundreds of machines are taken, twenty play all thousand hosts, to show whether the nodes hold that many.

@@ -48,3 +48,7 @@ These are shares of one node's samples.
 3. **A share reads every change to skip those of other shares.** On twelve nodes that is a fifth of its matching.
 4. **A report of progress worked out the run's gaps again after every step**, over all processes. That was 6 to 20% of the checker's own thread on twelve nodes. It is now once a report, which was not timed alone.
 5. **Spreading buys little.** One share held 15M better than three did on other machines, for half of the cores.
+
+## The release
+
+Are the answers right when twelve nodes fail at the highest rate that they hold? And what do three, six and twelve nodes of the release hold, with no `--spread`? That takes the same cluster.
