@@ -43,3 +43,16 @@ While fewer than three stores take a stream, its confirmed pages now stay for 0.
 | --- | --- |
 | Keep a silent link for longer than 5 s | A paused store and a cut look alike. After a cut, TCP's own retries can be many seconds apart, and a new link is up within one |
 | Compare a host with the extremes of the others, and not with each | A timekeeper's pass over 300 hosts was under 2% of those samples |
+
+## One timer for both kinds of link
+
+The router and the clock watch each time their spare links. [Moving that into `Redialer`](../measuring/experiments/lingering/in-the-redialer.patch), on top of `a0545b3c`, made `SilentHoldersTest` fail.
+Its world was then played with 400 seeds in place of 20, with the holders paused.
+
+| build | ms until all is confirmed, at 50 and 90% | seeds over 0.95 s |
+| --- | --- | --- |
+| `21490f1a` | 540; 720 | 7 |
+| with claims of ids | 540; 740 | 8 |
+| and with one timer | 540; 730 | 12 |
+
+The cause of the four more was not traced, and the change was undone. Two seeds take over 5 s in each build. That was not traced either: the test's bound of a second holds for its 20 seeds, and not for all.

@@ -75,6 +75,7 @@ final class ClockWatch {
   private long probesFollowAtMillis = Long.MIN_VALUE;
   private long lookAtMillis;
   private long widenAtMillis;
+  private long narrowAtMillis;
   private int dialled = TIMEKEEPERS;
 
   ClockWatch(
@@ -290,7 +291,12 @@ final class ClockWatch {
       widenAtMillis = clock.millis() + WIDEN_MILLIS;
       dialled += WIDENING;
     }
-    timekeepers.keep(wanted, stores);
+    int had = Math.min(timekeepers.links().size(), stores.size());
+    if (wanted.size() >= had) {
+      narrowAtMillis = clock.millis() + Router.KEEP_LINK_MILLIS;
+    }
+    boolean lingers = wanted.size() < had && clock.millis() < narrowAtMillis;
+    timekeepers.keep(lingers ? stores.subList(0, had) : wanted);
   }
 
   private boolean hasFirstTimekeepersOf(List<Address> stores) {

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -33,15 +34,18 @@ final class Router {
   /** A stand-in is fed for so long after it was last needed, since it may soon be again. */
   private static final long LINGER_MILLIS = 5_000;
 
+  /**
+   * A link outlasts its need by this. Stores that are slow are needed on and off, and the
+   * handshakes of all hosts would keep them slow.
+   */
+  static final long KEEP_LINK_MILLIS = 30_000;
+
   private static final long SPARES_PER_SILENT_STORE = 3;
 
   private final Dispatcher dispatcher;
   private final List<Address> seeds;
   private final Redialer<StoreLink> links;
-
-  /** The stores that have been needed, and not only dialled as seeds. */
-  private final Set<Address> onceNeeded = new HashSet<>();
-
+  private final Map<Address, Long> keptUntilMillis = new HashMap<>();
   private Set<Address> needed = Set.of();
   private long lookAtMillis = Long.MIN_VALUE;
 
@@ -72,7 +76,7 @@ final class Router {
   void listen(boolean hurried, long now) {
     boolean listens = false;
     for (StoreLink link : links()) {
-      boolean chosen = !listens && !links.isSpare(link.address) && link.isQuiet(now);
+      boolean chosen = !listens && !link.spare && link.isQuiet(now);
       link.setPatient(!hurried && !chosen);
       listens |= chosen;
     }
@@ -88,7 +92,13 @@ final class Router {
         wanted.add(seeds.get(Math.floorMod(first + i, seeds.size())));
       }
     }
-    links.keep(wanted, onceNeeded);
+    long now = dispatcher.clock.millis();
+    keptUntilMillis.values().removeIf(until -> until <= now);
+    for (StoreLink link : links()) {
+      link.spare =
+          !link.isClosed() && keptUntilMillis.containsKey(link.address) && wanted.add(link.address);
+    }
+    links.keep(wanted);
   }
 
   /** Whether {@link #route} would decide otherwise by now, though nothing has called for it. */
@@ -111,8 +121,9 @@ final class Router {
 
   /** Call when members, streams or links have changed. */
   void route(Placement placement, Collection<StreamWriter> streams) {
-    onceNeeded.addAll(needed);
-    onceNeeded.retainAll(placement.stores());
+    long untilMillis = dispatcher.clock.millis() + KEEP_LINK_MILLIS;
+    needed.forEach(store -> keptUntilMillis.put(store, untilMillis));
+    keptUntilMillis.keySet().retainAll(placement.stores());
     needed = new LinkedHashSet<>();
     settled = true;
     streams.forEach(stream -> route(stream, placement));

@@ -22,6 +22,9 @@ final class StoreLink extends DialledLink {
   private static final long DISTRUST_MILLIS = 30_000;
   private static final long TRUSTED = Long.MAX_VALUE;
 
+  /** It is only kept in case it is needed again. */
+  boolean spare;
+
   private final Dispatcher dispatcher;
   private List<Stretch> queued = new ArrayList<>();
   private int queuedBytes;

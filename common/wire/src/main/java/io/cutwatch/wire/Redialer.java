@@ -5,7 +5,6 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -19,25 +18,14 @@ public final class Redialer<T extends DialledLink> {
   private static final long MAX_WAIT_MILLIS = 1_000;
   private static final long NOT_WAITING = Long.MAX_VALUE;
 
-  /**
-   * A link may outlast its need by this. Stores that are slow are needed on and off, and the
-   * handshakes of all hosts would keep them slow.
-   */
-  private static final long LINGER_MILLIS = 30_000;
-
   private final class Entry {
     T link;
-    long closeAtMillis = NOT_WAITING;
     long waitMillis;
     long upAtMillis = clock.millis();
     long dialAtMillis = NOT_WAITING;
 
     Entry(Address address) {
       link = dial.apply(address);
-    }
-
-    boolean isSpare() {
-      return closeAtMillis != NOT_WAITING;
     }
 
     void redialIfDue() {
@@ -68,31 +56,13 @@ public final class Redialer<T extends DialledLink> {
 
   /** Dials what is due, and closes the links to any other address. Call it every so often. */
   public void keep(Collection<Address> wanted) {
-    keep(wanted, List.of());
-  }
-
-  /**
-   * A link to one of {@code mayLinger} stays for a while as a spare, which is not dialled again.
-   */
-  public void keep(Collection<Address> wanted, Collection<Address> mayLinger) {
-    List<Entry> spares = new ArrayList<>();
     for (T link : links) {
       if (!wanted.contains(link.address)) {
-        Entry entry = Objects.requireNonNull(entries.remove(link.address));
-        entry.closeAtMillis = Math.min(entry.closeAtMillis, clock.millis() + LINGER_MILLIS);
-        if (!link.isClosed()
-            && clock.millis() < entry.closeAtMillis
-            && mayLinger.contains(link.address)) {
-          spares.add(entry);
-        } else {
-          link.close();
-        }
+        entries.remove(link.address);
+        link.close();
       }
     }
-    for (Address address : wanted) {
-      entries.computeIfAbsent(address, Entry::new).closeAtMillis = NOT_WAITING;
-    }
-    spares.forEach(spare -> entries.put(spare.link.address, spare));
+    wanted.forEach(address -> entries.computeIfAbsent(address, Entry::new));
     List<T> latest = new ArrayList<>(entries.size());
     for (Entry entry : entries.values()) {
       entry.redialIfDue();
@@ -101,14 +71,9 @@ public final class Redialer<T extends DialledLink> {
     links = latest;
   }
 
-  /** The latest link to each address, whether or not it is up. Spares come last. */
+  /** The latest link to each address, whether or not it is up. */
   public List<T> links() {
     return links;
-  }
-
-  public boolean isSpare(Address address) {
-    Entry entry = entries.get(address);
-    return entry != null && entry.isSpare();
   }
 
   /** For how long an address has been wanted, with no link to it up. */

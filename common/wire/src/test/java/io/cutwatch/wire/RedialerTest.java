@@ -93,38 +93,6 @@ class RedialerTest implements Clock {
     assertThat(redialer.links()).isEmpty();
   }
 
-  @Test
-  void aSpareLinkServesAgainAndIsClosedThirtySecondsAfterItsLastNeed() {
-    Redialer<Call> redialer = new Redialer<>("host", this, Call::new);
-    for (; nowMillis <= 40_000; nowMillis += 20_000) {
-      redialer.keep(STORE, STORE);
-      assertThat(redialer.isSpare(STORE.get(0))).isFalse();
-      redialer.keep(List.of(), STORE);
-    }
-    Call call = redialer.links().get(0);
-
-    nowMillis = 69_999;
-    redialer.keep(List.of(), STORE);
-    assertThat(redialer.isSpare(call.address)).isTrue();
-    nowMillis = 70_000;
-    redialer.keep(List.of(), STORE);
-
-    assertThat(call.isClosed()).isTrue();
-    assertThat(dials).hasSize(1);
-  }
-
-  @Test
-  void aSpareLinkThatBreaksIsNotDialledAgain() {
-    Redialer<Call> redialer = new Redialer<>("host", this, Call::new);
-    redialer.keep(STORE, STORE);
-    redialer.keep(List.of(), STORE);
-
-    redialer.links().get(0).closed();
-    redialer.keep(List.of(), STORE);
-
-    assertThat(redialer.links()).isEmpty();
-  }
-
   @Override
   public long millis() {
     return nowMillis;

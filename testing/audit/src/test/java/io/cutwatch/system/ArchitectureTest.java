@@ -79,7 +79,7 @@ class ArchitectureTest {
     "checker.match, families,    pattern elimination retention changes keys",
     "checker.match, cycles,      pattern elimination results retention changes keys",
     "checker.match, variables,   pattern elimination results retention changes keys families quotas gauges holds once",
-    "checker.match, once,        pattern elimination retention changes keys",
+    "checker.match, once,        pattern elimination results retention changes keys",
     "checker.match, holds,       pattern elimination retention changes keys variables quotas",
     "checker.match, gauges,      pattern elimination results retention changes keys families variables quotas",
     "checker.match, quotas,      pattern elimination results retention changes keys variables",
