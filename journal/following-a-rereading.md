@@ -10,7 +10,7 @@ In the table below all hosts returned at once. They now return over 6 s, since [
 A racer on a virtual machine has about 2.4 cores, and pays half as much again for each message. So the *slow* plays had two cores, and a patch made each step count 1.3 times.
 
 The roofline is one pass over the outage, beside what arrives meanwhile. Live, the checker takes about 0.8 cores. On four that allows 30 × 0.8 / 3.2 = 7.5 s, and on the slow two about 30 s.
-The target of 5 s needs a cheaper live path.
+**The target of 5 s is missed,** and needs a cheaper live path.
 
 ## What each change gained
 
@@ -35,7 +35,7 @@ Each row adds to those before it, and each figure is one play.
 ## A checker with little room
 
 With the first changes, two clusters of real machines were still never level. Their racers walked at about the run's pace, and their scouts were 10 to 20 s late too. The slow play showed the same.
-While a watch walks, new history is encoded and matched for the scout, and later encoded and matched again. So a checker needs twice the live cost only to stand still. Scouts also double the tables of keys, which then no longer fit their cache: 60,000 pages missed a second, against 14,000.
+While a watch walks, new history is encoded and matched for the scout, and later encoded and matched again. So a checker needs twice the live cost only to stand still. Scouts also double the tables of keys, which then no longer fit their cache: 25,000 to 100,000 pages missed a second, against about 14,000.
 
 | option | outcome |
 | --- | --- |
@@ -48,7 +48,7 @@ The price is that all matches wait, the unaffected ones too, until the walk is n
 
 At first reading waited only while the rereading lasted. `ReturningHostsTest` then relapsed: the index ran off through its backlog while the watch was still in its last pages, and all was encoded twice again. It now waits until each such share has been level once.
 
-One of the real runs was also **split** in three while it caught up. Each heir copied 1.8 GB, and had the same outage to go through. A backlog that a late host brings no longer counts towards a split.
+Both real runs were also **split** in three while they caught up. Each heir copied about 1.8 GB, and had the same outage to go through. A backlog that a late host brings no longer counts towards a split.
 
 ## Hosts return one by one
 
@@ -60,7 +60,11 @@ A replay with staggered returns did replace 54 scouts, but did not reproduce the
 - A scout whose absentees are back, and which has been behind for 3 s, is dropped. It also rests while others are late and there is a backlog.
 - Once blocks have paid for a rereading, further walkers wait for the next step, which starts it. All 82 shares used to take a turn on blocks first, at each trim too, and such a step took 1.6 s.
 
-**The spare threads are gone.** Each millisecond in a read of the store called in another thread. But most such reads are local, and take a core. Racers of 4 cores had 10 to 13 threads at work, beside their stores.
+**The spare threads are gone.** Each millisecond in a read of the store called in another thread. But most such reads are local, and take a core. Racers of 4 cores had 10 to 13 threads at work, beside their stores. [The patch](../measuring/experiments/backlogs/spare-threads.patch) brings them back, and applies to `8de000bc`.
+
+**`FarBlocks` stays.** A patch made half of the replay's histories far: bytes over 2 s old took 2 ms unless announced, as on a node with no room for its cache. On four cores of a crowded machine, the checker was level
+after 23.5 and 26.8 s with it, and 28.7 without. It waited 7,700 and 8,700 times against 13,100, and fetched 310 and 316 MB against 228. So it saves a third of the waits, and its gain in time is within the noise.
+On an earlier build, one play with only `FarBlocks` took 22.6 s, and one with only the spare threads 23.9. Those with both and with neither were stopped unfinished, so **the spare threads were not timed alone.**
 
 ## On separate machines
 
@@ -72,10 +76,15 @@ Six nodes of 4 cores ran `soak --shape fleet --retain 60`, with 75 hosts cut off
 | the lists, and going back | never, in two |
 | and strain, until the rereading ends | never, in one. After a stall of all nodes for 6 s: 20 s |
 | and until each share is level | 35 s; and 85 s where the host took up to 62% of a node's cores |
+| and the rules for scouts, and no spare threads | 45 s; and 65 s where the run was 1 to 4 s behind before the fault |
+
+The machines differ by more than the last two builds, so **the rules for scouts show no gain by themselves.** They stay since the third row's collapse was of renewed scouts.
+The run's mean pace, the period of 3 s and the wait for a rereading came later, and were only replayed: 29 s on two cores without that wait, and 30 with it. It removes the long steps, and gains nothing else.
+No node stepped in, and the last two runs were not split.
 
 ## Checking it
 
-Small runs never left the index's pages, so no property test reached any of this. A third of their checkers now have every scan reread, in passes of 8 to 256 bytes. That found two faults at once, before either had landed.
+Small runs fit one pass, so the property tests would hardly reach any of this. A third of their checkers now have every scan reread, in passes of 8 to 256 bytes. That found two faults at once, before either had landed.
 
 - A pending instance is tried again only when its matcher has passed a change. A follower also gets further by a pass with none, so a match was missed. Such a pass now counts.
 - A follower of a rereading that had ended started the next, and so on for ever.
@@ -83,4 +92,4 @@ Small runs never left the index's pages, so no property test reached any of this
 ## The racers' files
 
 They had grown to 3.6 and 5 GiB. `handled-twice` has a row for each request's key, 37,000 a second, until a trim frees it. A watch that is behind holds trimming back, and its scout has a copy of the whole table.
-The slow play that was never level ended with 1,043 MiB, and the one that was level had 303 MiB at that moment. A snapshot keeps one more version of each page that has changed since, and new keys change them all. No leak was found.
+The slow play that was never level ended with 1,043 MiB, and the other had 303 MiB when it was level. A snapshot keeps one more version of each page that has changed since, and new keys change them all. No leak was found.

@@ -76,7 +76,7 @@ Once blocks of a sixteenth of the histories, near one Lamport time, have each ta
 
 On loopback it gained nothing. Six nodes with no cache on disk played the fleet at half its scale, and a quarter of the hosts paused for 40 s. The machine was at a load of 100 to 135, and the builds took turns.
 With it, one run was not level after 45 s and one was after 28; without it, after 35 and 29. The stores' traffic was 0.32 and 0.26 of the service's, against 0.20 and 0.23. Every answer was right.
-If it gains nothing between machines either, it should go.
+In a replay with far histories it [saves a third of the waits](following-a-rereading.md#hosts-return-one-by-one).
 
 **Why the scratch grew is not known.** A replay of the fleet with a quarter of its processes late ends with 280 MiB. That replay shows what else to mend: a quarter of the shards' time goes to `HistoryScans`,
 since in a walk every shard goes through all events by process, to find its own. The pages that a walk builds could have lists of changes, as new ones do.
