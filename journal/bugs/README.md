@@ -310,6 +310,7 @@ their file names.
 - [Lost history counted as proof of an outage](false-outage-after-host-reboot.md)
 - [Time on an abandoned host was reported as an outage](false-outage-before-a-restart.md)
 - [A new share, or a checker that is behind, waits for another node once for each history](far-history-is-read-one-trip-at-a-time.md)
+- [A far node became every host's relay](far-node-becomes-the-relay.md)
 - [The finish of a large run with absent processes ran the nodes out of heap](finish-of-large-run-kills-nodes.md)
 - [A host's first pages waited half a second for each silent store](first-pages-wait-for-each-timekeeper.md)
 - [A host's first pages waited a second for a silent store](first-pages-wait-for-a-silent-store.md)

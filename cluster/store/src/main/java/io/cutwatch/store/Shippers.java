@@ -18,7 +18,7 @@ final class Shippers {
   /** A node that has just started checks nothing, but runs cold code and has to catch up. */
   private static final long COLD_MILLIS = 20_000;
 
-  private static final int BURDEN_WHILE_COLD = 1 << 20;
+  private static final int BURDEN_WHILE_UNFIT = 1 << 20;
 
   private final Store store;
   private final long warmAtMillis;
@@ -29,6 +29,7 @@ final class Shippers {
   private @Nullable HostViews views;
   private Message.Hints hints = Message.Hints.FIRST;
   private int doublings;
+  private boolean slow;
   private boolean shown;
   private boolean reading = true;
 
@@ -67,12 +68,17 @@ final class Shippers {
     return hints;
   }
 
+  /** Racers leave a slow node, which would otherwise make it every host's relay. */
+  void setSlow(boolean isSlow) {
+    slow = isSlow;
+  }
+
   void hintsChanged() {
     doublings = (int) Arrays.stream(CROWDS).filter(bound -> sessions.size() > bound).count();
     int acknowledgementMillis = Message.Hints.FIRST.acknowledgementMillis() << doublings;
-    int coldness = store.clock.millis() < warmAtMillis ? BURDEN_WHILE_COLD : 0;
+    int unfitness = slow || store.clock.millis() < warmAtMillis ? BURDEN_WHILE_UNFIT : 0;
     var next =
-        new Message.Hints(store.repairer.mirroredRuns().size() + coldness, acknowledgementMillis);
+        new Message.Hints(store.repairer.mirroredRuns().size() + unfitness, acknowledgementMillis);
     shown &= next.equals(hints);
     hints = next;
   }

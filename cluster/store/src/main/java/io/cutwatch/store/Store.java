@@ -280,6 +280,11 @@ public final class Store {
     }
   }
 
+  /** Whether the ledger has marked this node as slow or far. */
+  public void setSlow(boolean slow) {
+    shippers.setSlow(slow);
+  }
+
   /**
    * Whether this node reads a run as it comes. If so, the listener hears of all its confirmed
    * bytes, wherever they belong.

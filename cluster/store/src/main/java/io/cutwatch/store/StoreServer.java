@@ -136,6 +136,11 @@ public final class StoreServer implements AutoCloseable {
     thread.execute(() -> gate.trustRevokedWhile(inTouch));
   }
 
+  /** As {@link Store#setSlow}. Does not block. */
+  public void setSlow(boolean slow) {
+    thread.execute(() -> store.setSlow(slow));
+  }
+
   /** As {@link Store#mirror}. Does not block. */
   public void mirror(String run, boolean wanted) {
     thread.execute(() -> store.mirror(run, wanted));

@@ -129,6 +129,18 @@ class RelayTest {
     assertThat(burden()).isOne().isLessThan(cold);
   }
 
+  @Test
+  void aStoreIsMoreBurdenedThanOneThatChecksForAsLongAsItsNodeIsSlow() {
+    node.store.setSlow(true);
+    node.ticks(200);
+    int slow = burden();
+    node.store.setSlow(false);
+    node.store.mirror(RUN, true);
+    node.ticks(1);
+
+    assertThat(burden()).isOne().isLessThan(slow);
+  }
+
   private int burden() {
     List<Message.Hints> hints = toShipper.sent(Message.Hints.class);
     return hints.get(hints.size() - 1).burden();

@@ -35,6 +35,7 @@ public final class StoredHistories implements TrimmableHistories, LedgerListener
   private static final int PATIENCE_SECONDS = 5;
 
   private final Ledger ledger;
+  private final String member;
   private final StoreServer store;
   private final RunStarts starts;
   private final Supplier<List<ClusterView.Member>> members;
@@ -47,6 +48,7 @@ public final class StoredHistories implements TrimmableHistories, LedgerListener
       Ledger ledger,
       Function<Address, List<ClusterView.Member>> membersGivenOwnAddress) {
     this.ledger = ledger;
+    member = config.member();
     StoreServer started = StoreServer.start(config, growth, this::submit);
     store = started;
     // A view must not wait for the disk, since it may carry the deletion that makes room.
@@ -126,6 +128,7 @@ public final class StoredHistories implements TrimmableHistories, LedgerListener
   public synchronized void clusterChanged() {
     LedgerView source = ledger.view();
     store.revokedAre(source.revoked());
+    store.setSlow(source.slow().contains(member));
     ClusterView view;
     do {
       view = viewOf(source);
