@@ -41,6 +41,15 @@ A third pair was stopped with no figures, while the machine's host took half of 
 
 That window has the making and committing of the second base. Making it took 0.3 cores, RocksDB 0.12 to 0.19, and the ledger's own threads about 0.6, against under 0.3 in a window with less of that.
 
+## Two rules that had not been timed
+
+| rule | with it | without | verdict |
+| --- | --- | --- | --- |
+| A store tells a peer of [500 lengths a second](counters.md#a-node). The fleet with 20 watches, six shippers and 200,000 messages a second, on four cores, one run each in turn. Cores for telling and comparing; for the stores' threads | 0.034; 0.245 | 0.047; 0.269 | It stays, on thin evidence. It saves about a quarter, where three quarters were expected. Why was not traced |
+| [Upkeep waits](leading-half.md#what-stands-in-the-way) for a burst to end | | | **Still not timed,** since four cores were overloaded with it. It stays because a survey takes 2 s of the racer's own thread in each minute, and a burst one second in ten |
+
+A first pair for the lengths had both fleets on three crowded cores, and so says nothing. Its stores' threads took 0.15 with the rule and 0.14 without. In a second such pair, both fell far behind.
+
 ## Where a failure's time goes
 
 One run of `soak --transport memory --shippers 60 --faults nodes` on eight cores took 3.7 cores, with four faults in 30 s. A restarted racer took 21 s of CPU in its first 10 s, where one that is level takes 5.
