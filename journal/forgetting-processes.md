@@ -68,9 +68,21 @@ machine. It ended with all 1,296 plants, no other detection, the right counts an
 | 12 | 1,296,000 | 5,557 | 70, 72, 1,012, 14 | 23,922 | 115 | 98 |
 
 The ninth hour fell in the machine's busiest minutes. Why the heap was lower in the last two was not looked into, and that build did not weigh the scratch.
-The whole 72 hours take about three hours of CPU, and were **not** played. Nor were ten million processes.
+The likely cause is that the serial collector leaves dead objects in place unless `-XX:MarkSweepDeadRatio=0` is given, as it was for the next table.
 
-**What a base costs.** Most of it is condensing the preludes of ended processes again, at about 40 us each. Copying them unchanged would save about 1% of a core, and was not built.
+**A longer replay,** of the build that copies preludes. It is one run on a crowded machine, and its answers are judged only at its end, so these rows show cost alone, and that no false alarm came.
+
+| hour | jobs so far | effort for a job | us of CPU for a job, as above | most histories | heap, MiB | scratch, MiB | kept bases, MiB |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 2 | 216,000 | 5,591 | 54, 69, 424, 11 | 23,928 | 114.9 | 8.5 | 94.7 |
+| 31 | 3,348,000 | 5,557 | 65, 95, 552, 11 | 23,943 | 115.7 | 8.5 | 109.1 |
+| 40 | 4,320,000 | 5,598 | 68, 94, 534, 12 | 23,974 | 115.7 | 8.5 | 100.8 |
+
+The middle row has the largest bases. They grow by 3% in the first six hours, while the forgotten ids fill, and a little with the length of the numbers. Ten million processes were not played.
+The replay cannot show the ledger, stores, shippers, evidence or faults, nor the fleet's keys. The first long run of the real fleet [failed on evidence](bugs/slow-evidence-fills-disks.md), of which it knows nothing.
+
+**What a base costs.** Most of it was condensing the preludes of ended processes again, at about 40 us each. They are now copied, the search for the cut does not read them, and a bit filter stands before the forgotten ids.
+Together that took bases from 1,050-1,240 us a job to 400-550, in the same replay on a crowded machine. The three were not timed apart. Effort and the bases' sizes stayed the same in each hour.
 On the fleet's recording with fresh keys (`long-run DIRECTORY 1 4 1 fresh`, one run, thread CPU on a crowded machine), surveys, bases and the change of bases took 114, 100, 192 and 101 ns a message in its four minutes.
 The third wrote twice as much, since it merged counts. Checking took 295 to 353.
 
@@ -82,7 +94,26 @@ The third wrote twice as much, since it merged counts. Checking took 295 to 353.
 | 250,000 jobs, at 90 to 300 a second, beside builds and other benchmarks | It passed 175,000 with every plant found so far, and a longest delay of 8.3 s. As the machine's load rose to 190, forgetting fell behind, heaps reached 780 MB, and a `status` timed out, which ended it with no verdict |
 | `soak --shape churning --scale 10 --rate 1500000 --retain 60`, with 300 jobs a second, on three separate nodes of 4 cores | **It fell behind for good** after 70 to 100 s, at about 30,000 ended processes. Only 1.9 MiB had been trimmed, so nothing was forgotten. `status` named an interval of one job that might yet match on another. The cause was not found |
 
-A step still has costs for each history that has ended and is not yet forgotten, as in counting terms for a status, and in a keyed outage's look for deaths. A checker that those put behind makes no base, and so never forgets.
+That last shape has two `ALL` watches and gives its roster at the finish, so it can never be trimmed. The runs below removed those two. Each is one run of `soak --shape churning` on three nodes, with all on one crowded machine.
+
+| jobs and messages a second | cores | outcome |
+| --- | --- | --- |
+| 300 and 400,000, twice | 8, full | Behind for good after 75 and 110 s. Requests for `status`, which `soak --series` makes, had about a third of the samples |
+| 120 and 100,000 | 4 | It kept up for 195 s. Once the cut moved, 60% of one racer's checking was showing that each new process follows the cut. Every shard does that for itself, and there are 16 from 1,000 processes on. That is **not mended** |
+| 30 and 100,000 | 3 | Bases came ever more rarely. With 2 KiB of prelude for each ended job, waiting for four times as much history made each wait longer than the last. A sixteenth more processes now earns a base too |
+| The same, after that | 3, shared with tests | **Not shown to be level.** In 15 minutes the debugger went from 1.0 to 2.2 cores, delays reached 37 s, and none of 28,000 histories was forgotten yet. Plants were still being found. `status` twice named a late host for a minute or more, and the cause was not found |
+
+**What an ended process costs a step.** One checker took the replay's jobs in 20 steps a second, with no base. These are us of CPU for a step, in single runs on a crowded machine, which vary by a third.
+
+| watch | 3,060 histories | 24,060, before | 24,060, after |
+| --- | --- | --- | --- |
+| a lock | 820-1,380 | 1,880 | 1,070 |
+| a lock, `WHILE ALIVE` | 450-680 | 1,390 | 950 |
+| a keyed outage | 1,040-1,280 | 5,050 | 3,450 |
+| `AT LEAST 2` | 650-710 | 3,400 | 3,290 |
+
+The change was to look for deaths and splits only where `Upheavals` has noted one. The lock's rows do not use that, and fell as much, so **no gain is shown beyond the noise.** `AT LEAST` matched its glob against every name for each new process.
+It no longer does, which was not timed. An outage's `Lives.survey` still goes through all histories at each step, and so do `status` and `verify`.
 
 ## Wrong guesses
 
@@ -104,6 +135,7 @@ A flood that fills a disk of 64 MB at once is still not survived, since a node l
 
 ## What is left
 
+- The ledger and the bases each keep the forgotten ids. The ledger cannot read a base, and a checker needs the ids a retention before the ledger does, so they were not merged.
 - Processes with facts under `TWICE` or `ONCE` stay, and so do those killed with a watched flag raised, even under `WHILE ALIVE`. A run with many of either still ends at 131,072. Their facts would have to be kept by key.
 - So does a run whose every pod has its own shipper, since a retired host cannot be asked.
 - Ended processes stay for about five retentions, so a long retention needs a low rate.
