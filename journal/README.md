@@ -53,6 +53,7 @@ snapshots and the transfer of a snapshot. The last column names any later decisi
 | | [landmarks](landmarks.md) | most hand-offs are proved with no search | |
 | | [lagging-hops](lagging-hops.md) | prompt chains, shared scans, and searches that yield | |
 | | [barriers](barriers.md), [two-orders](two-orders.md) | one question for a crowd, and tokens that are read out of step | |
+| | [hard-loads](hard-loads.md) | eight hard programs at the full rate and for ten minutes; floods, fencing and replicas | |
 | | [every-form](every-form.md) | a correct program for each form of watch, the worst kinds, and one sweep | |
 | | [owners](owners.md), [one-chain-cover](one-chain-cover.md) | one process rules out a key under `ALL NOT`, and a cover that follows each permit | |
 | | [cold-ticks](cold-ticks.md) | a checker's time goes on cache misses after each sleep | |

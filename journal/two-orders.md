@@ -23,7 +23,7 @@ On three nodes, beside 290,000 messages a second and all on eight cores, one run
 ## Not chosen
 
 - **The greatest value so far of each part,** as the first has. It needs entries in order, which is just what fails.
-- **Taking changes by the wall clock.** A late host would bring the same disorder back.
+- **Taking changes by the wall clock.** A late host would bring the same disorder back. These two were [added later](hard-loads.md#fencing-and-replicas), and leave the tree to such times.
 - **Finding the matches in the tree too.** It knows nothing of time, so it would list the many entries that ended too early.
 
 ## Limits

@@ -291,6 +291,7 @@ their file names.
 - [An outage of 12 s left detections unproven for good](evidence-lost-while-holders-are-silent.md)
 - [A process that replaced itself matched itself](exec-without-aslr-false-alarm.md)
 - [`explain` blamed the clocks for an overlap that was too short](explain-blames-clocks-for-a-short-overlap.md)
+- [A flood of detections got slower once it was behind](flood-slows-once-behind.md)
 - [A deadlock that kept growing took quadratic time](growing-deadlock-is-quadratic.md)
 - [After 90 s, most of the fleet's new keys cost a page of disk](key-tables-page-after-90-s.md)
 - [A near miss across a death was wrong or missing](near-miss-across-a-death.md)

@@ -14,7 +14,9 @@ vertices, since a small knot is cheaper to go through.
 
 `RingsTest.aDeadlockThatOneRingAfterAnotherJoinsIsNotSearchedForEach` counted an effort of 10,000 to 35,000 for each arc before, and now allows 1,000. On six random traces of up to 6,000 arcs that come and go, the old and the new matcher reported the same rings.
 
-Two shapes are still slow, and are [known issues](../../docs/known-issues.md):
+Under `ONCE`, a search whose two sides both came to the one large component passed over all of its arcs. Now the heaviest component with a ring is a barrier. If both sides lead there, each is merged with it by itself.
+100,000 random arcs took 1.1 s and an effort of 268 each, against 36 s and 55,224, in one run of each. Both builds reported the same rings at six sizes from 300 arcs.
+`RingsTest.anArcUnderOnceCostsNoMoreWhenTenTimesAsManyHaveJoinedOneComponent` holds it to that.
 
-- Under `FOR`, 33,000 rungs between two chains of 33,000 arcs ran for over a minute. There is no ring, and each rung has much behind it and much ahead. `ONCE` takes 2 s, thanks to its topological order, which `FOR` lacks since its components split again.
-- Under `ONCE`, 100,000 random arcs took 26 s. Probably both sides of a search pass over all the arcs of the one large component. That was not profiled.
+One shape is still slow, and is a [known issue](../../docs/known-issues.md). Under `FOR`, 33,000 rungs between two chains of 33,000 arcs ran for over a minute. There is no ring, and each rung has much behind it and much ahead.
+`ONCE` takes 2 s, thanks to its topological order, which `FOR` lacks since its components split again.
