@@ -58,7 +58,6 @@ A replay with staggered returns did replace 54 scouts, but did not reproduce the
 
 - A scout is not replaced while history waits to be read, nor before a pass would have ended. That at most doubles the wait of a host that returns while another stays away.
 - A scout whose absentees are back, and which has been behind for 3 s, is dropped. It also rests while others are late and there is a backlog.
-- Once blocks have paid for a rereading, further walkers wait for the next step, which starts it. All 82 shares used to take a turn on blocks first, at each trim too, and such a step took 1.6 s.
 
 **The spare threads are gone.** Each millisecond in a read of the store called in another thread. But most such reads are local, and take a core. Racers of 4 cores had 10 to 13 threads at work, beside their stores. [The patch](../measuring/experiments/backlogs/spare-threads.patch) brings them back, and applies to `8de000bc`.
 
@@ -79,7 +78,11 @@ Six nodes of 4 cores ran `soak --shape fleet --retain 60`, with 75 hosts cut off
 | and the rules for scouts, and no spare threads | 45 s; and 65 s where the run was 1 to 4 s behind before the fault |
 
 The machines differ by more than the last two builds, so **the rules for scouts show no gain by themselves.** They stay since the third row's collapse was of renewed scouts.
-The run's mean pace, the period of 3 s and the wait for a rereading came later, and were only replayed: 29 s on two cores without that wait, and 30 with it. It removes the long steps, and gains nothing else.
+The run's mean pace and the period of 3 s came later, and were only replayed.
+
+**One rule lost.** Once blocks had paid for a rereading, further walkers waited for the next step, which starts it. That removed steps of 1.6 s, in which all 82 shares took a turn on blocks. But the replay on two cores took 30 s with it
+and 29 without, and 300 narrow watches spent 9% more than `LateHostTest` allows. `8de000bc` has it, in `Revisit.walkFrom`.
+
 No node stepped in, and the last two runs were not split.
 
 ## Checking it

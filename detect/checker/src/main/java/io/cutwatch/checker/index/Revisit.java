@@ -76,8 +76,7 @@ public final class Revisit {
         || time < rereading.timeAfterPasses(-MOST_PASSES_AHEAD)
         || began > rereading.timeAfterPasses(MOST_PASSES_AHEAD)) {
       lowestOther = Math.min(lowestOther, time);
-      // The next step starts a rereading. Until then, each further walker would only decode blocks.
-      return rereading == null && isPaidFor(endedUnused) ? 0 : NO_LIMIT;
+      return NO_LIMIT;
     }
     lowestNear = Math.min(lowestNear, time);
     highestNear = Math.max(highestNear, time);
