@@ -498,6 +498,7 @@ their file names.
 - [The 131,073rd history stops a run's checker for good](one-history-too-many.md)
 - [The keys of a dead holder stopped trimming for good](one-kill-stops-trimming-for-good.md)
 - [One run keeps the memory that another needs](one-runs-watches-stop-anothers.md)
+- [An open interval's end was too early while a watch followed a rereading](open-end-between-two-events.md)
 - [A term with the wrong number of key parts matched under `NOT`, or passed after a trim](other-parts-under-not-or-trimmed.md)
 - [Another run's watches stop a run's trimming, and no hold was named](other-run-stops-trimming.md)
 - [An outage watch stopped a run that had 5,000 restarts](outage-after-restarts-wedges.md)

@@ -127,7 +127,7 @@ record CutMember(
     }
     Death death = head.death();
     return death == null
-        ? Math.min(head.aliveWall(), outages.nameRaisedMicros(head))
+        ? Math.min(lastSeenHolding(head), outages.nameRaisedMicros(head))
         : KnownLifetime.of(
                 head.timeline(),
                 head.end(),
@@ -135,6 +135,20 @@ record CutMember(
                 heads,
                 shard.handoffs().cones())
             .aliveMicros(death);
+  }
+
+  /**
+   * A search that follows a rereading can stop between two events. An open head then still holds up
+   * to the next one, and finding that is too costly for any head but a match's.
+   */
+  private static long lastSeenHolding(Intervals head) {
+    if (!head.isOpen() || head.isSearchedWhole()) {
+      return head.aliveWall();
+    }
+    Timeline timeline = head.timeline();
+    long next = timeline.timeAfter(timeline.positionAt(head.end() - 1));
+    long seen = next > timeline.known() ? timeline.lastAliveWall() : timeline.lastAliveBefore(next);
+    return Math.max(head.aliveWall(), seen);
   }
 
   private static boolean hadExited(Intervals head) {
