@@ -318,6 +318,7 @@ their file names.
 - [Changes after close() vanished](flag-changes-after-close-vanish.md)
 - [One bad bit deleted the rest of a store's log](flipped-bit-deletes-the-rest-of-a-log.md)
 - [A subscriber skipped a restored cluster's new detections](follow-skips-detections-after-restore.md)
+- [A matcher and the rereading that it followed waited for each other](follower-and-rereading-wait-for-each-other.md)
 - [Detections under `FOR` were seconds late while many keys waited](for-detections-late-behind-waiting-keys.md)
 - [Nodes that were forced together each chose an era](force-chooses-several-eras.md)
 - [One force left two ledgers](force-makes-two-ledgers.md)

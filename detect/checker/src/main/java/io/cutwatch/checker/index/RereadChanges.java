@@ -26,8 +26,9 @@ public final class RereadChanges {
     return !revisit.goesOnWith(rereading) || cursor.hasMissed();
   }
 
+  /** A pass that read nothing counts too: the rereading goes on only if its matchers keep up. */
   public boolean hasNews() {
-    return passedVersion != logs.version();
+    return passedVersion != logs.version() || passedTime != rereading.timeAfterPasses(0);
   }
 
   public void passAll() {
