@@ -109,5 +109,11 @@ The pool ran beside the partitions, and the freezes beside the schema changes. T
 | the pool | cores | 0.77 0.60 0.54 0.55 0.56 0.52 0.53 0.53 0.58 0.55 |
 | | p99 | 0.31 0.25 0.21 0.34 0.23 0.22 0.25 0.28 0.31 0.29 |
 | | the cheap watch's | 0.07 0.05 0.06 0.14 0.05 0.06 0.05 0.06 0.08 0.07 |
+| the pool with `HOLDS` | cores | 0.73 0.50 0.46 0.42 0.43 0.44 0.45 0.43 0.48 0.48 |
+| | p99 | 0.36 0.26 0.28 0.23 0.51 0.45 0.41 0.21 0.32 0.24 |
+| | the cheap watch's | 0.09 0.07 0.08 0.10 0.10 0.15 0.10 0.06 0.10 0.11 |
+| the hung holder | cores | 1.95 1.28 0.82 0.71 0.76 0.78 0.66 0.75 0.66 0.71 |
+| | p99 | 2.61 0.26 0.24 0.23 0.25 0.24 0.22 0.22 0.21 0.20 |
+| | the cheap watch's | 0.19 0.11 0.10 0.08 0.12 0.10 0.10 0.09 0.08 0.08 |
 
 The p99 of the fenced writes rises, though their CPU time does not. The crowded disk may explain that, or the snapshots of a file that grows with every write. We did not tell them apart.
