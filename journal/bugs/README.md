@@ -685,6 +685,7 @@ their file names.
 - [An upgrade with one full disk stopped the ledger](upgrade-with-one-full-disk-stops-cluster.md)
 - [An upgraded cluster of one node waited for nodes that had left](upgraded-last-node-waits-for-leavers.md)
 - [verify could not prove an outage under both FOR and WITHIN](verify-doubts-outage-under-within.md)
+- [`verify` refuted a late watch's outage, which stopped the trims](verify-refutes-late-outage.md)
 - [`verify` refuted a true detection on two processes of one name](verify-refutes-namesakes.md)
 - [verify refuted a proof that numbered holds in two ways](verify-refutes-star-beside-key.md)
 - [A repeated `finish` or `watch add` had another outcome](vetting-breaks-repeats.md)

@@ -66,6 +66,10 @@ final class Downtime {
     return namesakes(interval).size() > 1;
   }
 
+  boolean isRunTrimmed() {
+    return all.stream().anyMatch(id -> histories.apply(id).tape.trimmedEvents > 0);
+  }
+
   private List<Long> namesakes(StoredInterval interval) {
     return byName.getOrDefault(interval.start().process(), List.of(interval.history));
   }

@@ -225,8 +225,18 @@ final class WallTimes implements WallOverlap.Hosts {
     if (!downtime.hasNamesake(interval)
         && !Objects.equals(claimed, untimed ? null : start.time().micros())
         && !Objects.equals(claimed, interval.startMicros())) {
-      throw Objection.refuted(
-          "the outage of " + interval.entry.process() + " starts at another wall time");
+      String outage = "the outage of " + interval.entry.process();
+      Long ownMicros = interval.startMicros();
+      // A blind watch follows an outage back across a restart only as far as the trim.
+      boolean mayStartAtTrim =
+          claimed != null
+              && ownMicros != null
+              && claimed < ownMicros
+              && (untimed || claimed > start.time().micros())
+              && downtime.isRunTrimmed();
+      throw mayStartAtTrim
+          ? Objection.unproven(outage + " may be dated from a trim")
+          : Objection.refuted(outage + " starts at another wall time");
     }
     StoredInterval.End end = interval.end();
     boolean down =

@@ -174,6 +174,45 @@ class VerifierTest {
     assertThat(new Verifier(trimmed).verify(watch, outage).outcome()).isEqualTo(UNPROVEN);
   }
 
+  /** A blind watch cannot tell when the flag fell before the trim, so it counts from the trim. */
+  @Test
+  void anOutageAcrossARestartThatIsDatedFromATrimIsUnproven() {
+    kind = StampKind.DIRECT;
+    ScriptedProbe db = probe("db");
+    db.setWall(1_000_000);
+    db.probe().keyedFlag("owns").set(7, true);
+    db.setWall(2_000_000);
+    db.probe().keyedFlag("owns").set(7, false);
+    var prelude = new Prelude(history("db"), db.length(), 2, db.bytes());
+    db.setWall(10_000_000);
+    db.restart();
+    db.setWall(20_000_000);
+    db.markAlive();
+    StoredRun whole = stored();
+    var trimmed =
+        new StoredRun(
+            whole.roster(), false, lengths, whole.reader(), Map.of(db.id(), prelude), hostClocks);
+
+    assertThat(outageOfTheSecondLife(whole, 2_000_000)).isEqualTo(VERIFIED);
+    assertThat(outageOfTheSecondLife(whole, 5_000_000)).isEqualTo(REFUTED);
+    assertThat(outageOfTheSecondLife(trimmed, 2_000_000)).isEqualTo(VERIFIED);
+    assertThat(outageOfTheSecondLife(trimmed, 5_000_000)).isEqualTo(UNPROVEN);
+    assertThat(outageOfTheSecondLife(trimmed, 1_500_000)).isEqualTo(REFUTED);
+    assertThat(outageOfTheSecondLife(trimmed, 11_000_000)).isEqualTo(REFUTED);
+  }
+
+  private Outcome outageOfTheSecondLife(StoredRun run, long startMicros) {
+    CutEntry entry =
+        openEntry("db", 3, 3, 4, Map.of("db", 3L))
+            .copy()
+            .start(3, startMicros, Map.of())
+            .end(4, 20_000_000L, true, false)
+            .make();
+    return new Verifier(run)
+        .verify(watch("NOT owns[7]@db FOR 3s"), detection(Map.of(), entry))
+        .outcome();
+  }
+
   @Test
   void whatTakesTooMuchHeapIsUnproven() {
     kind = StampKind.DIRECT;
