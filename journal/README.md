@@ -133,6 +133,7 @@ snapshots and the transfer of a snapshot. The last column names any later decisi
 | | [cost-of-the-fixes](cost-of-the-fixes.md) | what the fixes since 0.4.0 cost the standard load | |
 | | [quick-ci](quick-ci.md) | one build, then all test classes from one queue | |
 | | [replay-after-the-fixes](replay-after-the-fixes.md) | every known case, and a part of the audit, played again | |
+| | [replay-before-0.6.0](replay-before-0.6.0.md) | the known cases, an upgrade from 0.5.0 and a part of the audit, by a tester who wrote none of the code | |
 | | [cost-of-the-rules](cost-of-the-rules.md) | what recorded lengths, doubts and clock checks cost the standard load | |
 | | [borrowers](borrowers.md) | delays as nodes are replaced, a zone is lost or a run is split | |
 | | [auditing-moves](auditing-moves.md) | the audit's scenarios for copies and work that move | |

@@ -345,7 +345,7 @@ Earlier plays of `varied-trimmed-node-wiped` and `trimmed-rearmed` had [unexplai
 
 ## The same check with enough cores
 
-The question was which of those misses were the product's. [The results](../docs/audit.md#results) are of `88ff5608` and `2e454d88`, with seed 20270509. The upgrades were from `1fed7a1c` and `c4821ba0`.
+The question was which of those misses were the product's. [The results](#the-results-of-040-and-050) are of `88ff5608` and `2e454d88`, with seed 20270509. The upgrades were from `1fed7a1c` and `c4821ba0`.
 Cores, seed and code all changed, so a pass does not say which of them helped.
 
 - The four plays that had not ended passed, after the fixes to [leaves](bugs/leave-ends-before-the-spare-votes.md) and [evidence](evidence-in-batches.md). `full-stand-in-wiped` went from 320 s to 0.7 s.
@@ -364,3 +364,42 @@ Cores, seed and code all changed, so a pass does not say which of them helped.
 | `NodeProcess` (`cf29d357`) | The same assertions, but looser on time: a node's start had to fit in the 30 s, and now has two minutes of its own |
 | `PartitionOwnershipTest` (`234cbfe8`) | The same assertions on a narrower case: no close during a rebalance, and no limit on the wait for a stamp |
 | `Holding.confirm` (`b5f06fec`) | Looser. Once any clock of a cut is a bound, each of its open `TWICE` holds may claim any `until`, even one with no unread tail. `WholeHistoryTest` still forbids bounds where no history is missing |
+
+## The results of 0.4.0 and 0.5.0
+
+Builds that led up to 0.5.0 had 30 plays on crowded cores, none at the full rate. Seventeen were of `18bc0203`, and all passed. Thirteen were upgrades
+from 0.4.0 to `e7279628`, and nine passed. `upgrade-mixed` twice missed the limit on delay with `direct` stamps, and both plays of `upgrade-finished` found
+[a bug](bugs/upgrade-changes-reported-ends.md) that is now mended.
+
+Release 0.4.0 had 37 plays, all with `direct` stamps and `--seed 20270509`. **32 passed, and five missed the limit on delay.**
+All ended, and none broke a promise on answers, stored history, memory, probe calls or the rate. No play was repeated, and no other scenario was played.
+
+Each full-rate play had eight cores to itself, and the small ones ran two at a time on eight. The rest of the virtual machine's 32 cores were busy.
+The build was `88ff5608`. The plays marked \* are of `2e454d88`, before two changes to catching up. They ran one at a time on seven cores, of which other work took about a third.
+
+The delays are the longest that the scenario does not excuse.
+
+| late | longest delay | what happened |
+| --- | --- | --- |
+| `full-host-late` | 12 s | The load was on time 25 s after its shipper woke, and the limit is 5 s. |
+| `full-repair-all-killed` | 12 s | The load was on time 49 s after the kill, and 29 s were allowed. Its cores were 95% busy meanwhile. |
+| `full-spread-node-killed` | 1.8 s | Two of 1,202 plants were late, just after the ledger's leader was killed. |
+| `full-all-killed` | 1.7 s | Catching up took about 2 s longer than allowed. |
+| `paying-all-killed` | 1.03 s | Three detections were late as the run began, before any fault. |
+
+| passed | longest delay | limit |
+| --- | --- | --- |
+| `full-shipper-cut-off`, `paying-full-node-killed`, `full-members-change` | 0.2 to 0.4 s | 1 s |
+| `paying-full-trimmed-node-wiped` | 0.6 s | 1 s |
+| `full-zone-lost`, `full-stand-in-wiped` | 0.5 and 0.7 s | 2 s |
+| `full-both-racers-killed`, `paying-both-racers-killed` | 4.7 and 2.7 s | 5 s |
+| `zone-lost`, `spread-zone-lost` | 1.1 s | 2 s |
+| `two-of-six-down` \*, `stand-in-wiped`, `paying-trimmed-stand-in-wiped` | 0.1 to 0.7 s | 2 s |
+| `members-change`, `paying-spread-members-change` \*, `repair-leaves` \* | 0.4 to 0.6 s | 1 s |
+| `paying-node-wiped`, `varied-trimmed-node-wiped`, `node-rolled-back`, `spread-node-paused` \* | 0.3 to 0.7 s | 1 s |
+| `paying-trimmed-all-killed`, `spread-all-killed`, `chaos`, `spread-chaos` | 0.1 to 0.4 s | 1 s |
+| `paying-shipper-killed`, `paying-process-killed` \*, `host-lost`, `spool-limit` | 0.1 to 0.3 s | 1 s |
+| `revoked` \*, `trimmed-rearmed` \* | 0.1 and 0.3 s | 1 s |
+| `upgrade-live`, from each of two builds of 0.3.0 | 0.1 and 0.7 s | 1 s |
+
+A probe call took at most 133 µs at p99.9, and 47 ms at worst. A node's memory reached 1,417 MiB.
