@@ -1,6 +1,28 @@
 # The figures of the release
 
-[Performance](../docs/performance.md) names no commits. Its present build is `f818ac2a`, its previous release is `1fed7a1c`, and its first version is `96b6c8e`.
+## 0.6.0
+
+[Performance](../docs/performance.md) has the figures. They took several fresh virtual machines of 32 cores, with seeds from 78280 up that nothing was tuned on. Each build ran its own `soak`.
+
+- **Most loads shared a machine,** each pinned to cores of its own, since there was an hour for all of them. They shared its disk and caches. Only the standard load ran alone.
+- **Six cores are tight for 0.5.0,** which takes over three beside the service. So its runs below overstate the gain, and the manual gives its best.
+- **The host took CPU in two rounds of the shapes.** The machine's cores waited 92 s in all during the first of 0.5.0, and 2,099 s during the third of 0.6.0, against under 4 s otherwise.
+  In that third round `brokered` had found its plants when it was stopped, `buggy` and `churning` none, and `queued` had not reported. Their answers are unchecked.
+- **Three races with Jet and two of Jet itself gave nothing.** They were stopped at 175 s, which left under a minute beside a recording of 120 s.
+- **The replays ran while the machine's other cores were crowded.** The lock watch gained nothing in time, though its counted effort fell from 3.3 to 2.5. With all watches the effort fell from 8.1 to 5.8.
+- The first version, `96b6c8e`, was not run again. Its figures are below.
+
+| 0.5.0 on six cores | cores | p99, s |
+| --- | --- | --- |
+| `quorums` | 4.69; 3.34; 4.67 | 16.6; 0.40; 1.4 |
+| `brokered` | 4.40; 3.22; 3.44 | 2.1; 0.18; 0.23 |
+| `queued --lag 20` | stopped; 3.12; 4.38 | 0.32; 1.8 |
+| `churning` | stopped; 4.72; stopped | 24 |
+| `buggy` | stopped; 4.81; 4.59 | 4.8; 24 |
+
+## 0.4.0
+
+The build of [its manual](#the-manual-of-040) is `f818ac2a`, its previous release is `1fed7a1c`, and its first version is `96b6c8e`.
 The three ran in turn on one idle virtual machine of 32 cores, three times, with seeds 9041 to 9043.
 
 - On the standard load, the ranges of cores and delays overlap those of `1fed7a1c`. Only the shipper's memory is clearly better.
@@ -264,3 +286,112 @@ Wall time in seconds, start-up included. Traces are from `measuring/benchmarks/m
 | `report RUN --json`: 153 MB | 2.8-3.4 | 5.5-5.8 |
 
 A node touches most of its initial heap as it starts. `CUTWATCH_JAVA_OPTS=-XX:-AlwaysPreTouch` skips that, for a longer tail of delays in its first minutes.
+
+## The manual of 0.4.0
+
+These tables stood in the manual until 0.6.0, with the targets of their time.
+
+### The standard load
+
+`./cutwatch soak --seconds 30 --warm-up 30 --alternate 20`: 600 processes on sockets, 20 watches, three nodes and a shipper. Release 0.4.0 and the previous one ran in turn on 32 idle cores, and every answer was right.
+The first version ran on another day, at a sixth of the rate, with `--pairs 0 --rate 250000 --seconds 10 --warm-up 15`.
+
+| what | target | measured | the previous release | the first version |
+| --- | --- | --- | --- | --- |
+| messages a second | 1.5M | 1.5M | 1.5M | 0.25M |
+| cores of the nodes and the shipper | 0.6 | **1.34; 1.22; 1.17** | 1.39; 1.36; 1.17 | 7.96; 7.41; 7.04 |
+| the application's rise, cores, each ± 0.08 | 0.3 | **0.56; 0.59; 0.56** | 0.51; 0.57; 0.53 | |
+| thousands of messages a second for each core, the rise included | 1,500 | **788; 830; 869** | 790; 779; 880 | |
+| delay p50, ms | 10 | **14.2; 13.5; 14.6** | 14.4; 15.7; 13.9 | 43; 49; 38 |
+| delay p99, ms | 25 | 24; 23; 24 | 34; 25; 23 | 846; 479; 415 |
+| longest delay, ms | | 76; 62; 61 | 112; 51; 92 | 937; 519; 508 |
+| stamp, bytes | 16 | 16 | 16 | 613-617 |
+| traffic, as a share of the application's | 0.2 | 0.13 | 0.13 | 4.5 |
+| disk for each copy, bytes a message, with `--pairs 0 --seconds 20 --warm-up 10` | 6 | 2.9 | 2.9 | 81 |
+| a node, resident MiB | 1,536 | 1,055-1,059 | 1,033-1,054 | 1,313-1,366 |
+| a shipper, resident MiB | 128 | 90-93 | 98 | 118-119 |
+| final verdicts, s | 10 | 0.16-0.21 | 0.11-0.16 | 0.23-0.27 |
+
+Cores and delays are those of the previous release, within the spread of the runs. Of the median delay, about 5 ms is in the spool, 1.5 in reaching a disk, 3 in the search and 4 in the commit.
+Checkers' scratch files are not in the disk figure: [Deploying](../docs/deploying.md#sizing) has them.
+A node touches most of its initial heap as it starts. `CUTWATCH_JAVA_OPTS=-XX:-AlwaysPreTouch` skips that, for a longer tail of delays in its first minutes.
+
+### 10,030 processes
+
+`./cutwatch soak --transport memory --scale 16.67 --rate 9000000 --seconds 30 --warm-up 30 --pairs 0`: 9M messages a second on three nodes, in turn on the same 32 cores.
+The previous release fell behind, and was stopped before its verdicts.
+
+| what | target | measured | the previous release |
+| --- | --- | --- | --- |
+| plants found, of 1,202 | all, while the load runs | all, with every answer right | 197; 60; 111 |
+| cores | | 9.8; 9.5; 15.5 | 10 to 14 |
+| delay p50, ms | | 57; 61; 208 | 23,000 to 28,000, of those found |
+| delay p99, ms | 100 | **407; 359; 1,071** | |
+| a node, resident GiB | 1.5 | **2.9; 2.8; 3.8** | 5.3; 5.2; 5.1 |
+
+### Faults
+
+`measuring/benchmarks/fault.py FAULT --warm-up 20` plays a fault under the standard load, in memory. A run is level once no detection is over a second late.
+The last row is `./cutwatch soak --transport memory --faults nodes --seconds 40 --warm-up 20 --pairs 0`. Each ran once, with other runs on the machine's other cores. Every answer was right.
+
+| fault | cores given | what | target | measured |
+| --- | --- | --- | --- | --- |
+| `host-late --then 25`, for 30 s | 16 | level after, s | 5 | **8.8** |
+| `racers-lost 40 --then 15` | 16 | level after, s | 5 | 2.4 |
+| `two-down --then 15`, of six nodes | 16 | longest delay, s | 2 | 0.23 |
+| `zone-down --then 15` | 16 | longest delay, s | 2 | 0.38 |
+| `leader-slow` | 8 | p50 before; after, ms | 30 more | 17; 18 |
+| six faults of nodes | 8 | p99 during faults; longest delay, ms | 150; 1,000 | 99; 256 |
+
+These two ran three times, on 12 and 10 cores, each with `--shippers 1`.
+
+| fault | level after, s |
+| --- | --- |
+| `cluster-late 60 --then 45 --warm-up 10 --retain 300`: all nodes are dead for a minute | 12.3; 12.3; 15.0 |
+| `hosts-late 60 --then 35`: the only shipper is paused for a minute | 7.6; 8.5; 8.9 |
+
+### Other loads
+
+`./cutwatch soak --warm-up 20 --pairs 0`, with `--transport memory` for all but the fleet. Each ran once, and every answer was right.
+The fleet had 32 idle cores. The sixteen runs had 16, and the other shapes 8 and `--seconds 40`, with other runs on the other cores.
+
+| with | cores | target | p50, ms | p99, ms | target |
+| --- | --- | --- | --- | --- | --- |
+| `--shape quorums` | **1.26** | 1 | 14 | 28 | 50 |
+| `--shape brokered` | **1.48** | 1 | 19 | **52** | 50 |
+| `--shape queued --lag 20` | **1.69** | 1 | 18 | **58** | 50 |
+| `--shape churning` | **1.56** | 1 | 23 | **82** | 50 |
+| `--shape buggy` | **1.97** | 1 | 32 | **148** | 50 |
+| `--scale 0.1 --runs 16 --seconds 20`: 2.41M messages a second | **4.44** | 3 | 27 | **147** | 50 |
+| `--shape fleet --shippers 30 --seconds 30 --retain 60` | **5.6** for the nodes, and 1.0 for the shippers | 3 for the nodes | 58 | **949** | 100 |
+
+The fleet ran with a tenth of its 300 shippers. Its largest node took **1.7** GiB, against a target of 1.5. Traffic was **0.33** in the fleet and **0.23** in `queued`, against 0.2.
+
+[The cost of watches](../docs/cost-of-watches.md) has the figures for each recipe and form of watch.
+
+### Against Hazelcast Jet
+
+Earlier build. [`measuring/experiments/jet`](../measuring/experiments/jet) plays the standard load's lock watch alone. In three runs on 32 idle cores, Jet took 0.60 to 0.69 cores, with a p99 of 22 to 23 ms.
+The target is half of Jet's cores. Cutwatch took **1.41, 1.32 and 1.52**, with a p99 of 40 to 51 ms, in separate runs with a warm-up of 30 s, not 40.
+
+### Wide matches, floods and piles
+
+Earlier builds. That of the last row is nearly the present one.
+
+| in `measuring/benchmarks` | what | target | measured |
+| --- | --- | --- | --- |
+| `wide-cuts` | a cluster's first match of `ALL` over 600 processes, ms | 100 | **308; 350; 391** |
+| | the median match once it is warm, ms | 100 | 68; 80; 84 |
+| `flood 1000000` | committing a million detections, s | | 32; 25; 35 |
+| | a quiet watch's p99 meanwhile, ms | 100 | **109**; 76; **294** |
+| `pile 100000000 1`, one run | 100M intervals behind a silent process: the verdict after the end; a node's memory | 10 s; 1.5 GiB | 1 s; 1.0 GiB |
+| `pile 50000000 50000000 1` | the verdict with 50M keys, on one node | 10 s | **28 to 31 s** |
+
+### Retention
+
+Earlier build, on 8 cores. `./cutwatch soak --transport memory --seconds 90 --pairs 0`, with and without `--retain 30`.
+
+| what | target | with | without |
+| --- | --- | --- | --- |
+| cores | 10% more | **1.74**; 1.74; **1.90**: 18, 8 and 16% more | 1.48; 1.61; 1.64 |
+| p50 and p99, ms | | 19; 32-40 | 17-18; 27-31 |
