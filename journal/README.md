@@ -138,6 +138,7 @@ snapshots and the transfer of a snapshot. The last column names any later decisi
 | | [borrowers](borrowers.md) | delays as nodes are replaced, a zone is lost or a run is split | |
 | | [auditing-moves](auditing-moves.md) | the audit's scenarios for copies and work that move | |
 | | [promises-after-one-log](promises-after-one-log.md) | the promises, checked on real nodes through faults and forgetting | |
+| | [promises-before-0.6.0](promises-before-0.6.0.md) | the promises, checked through partitions, late hosts and wrong clocks | |
 | | [figures-by-the-way](figures-by-the-way.md) | single measurements of adapters, probes and distant nodes | |
 | | [jet](jet.md) | the race against Hazelcast Jet | |
 | | [two-hours](two-hours.md) | the long run, on disks too small for its history | |
