@@ -2,13 +2,13 @@
 
 ## 0.6.0
 
-[Performance](../docs/performance.md) has the figures. They took several fresh virtual machines of 32 cores, with seeds from 78280 up that nothing was tuned on. Each build ran its own `soak`.
+[Performance](../docs/performance.md) has the figures. They took four fresh virtual machines of 32 cores, with seeds from 78280 up that nothing was tuned on. Each build ran its own `soak`.
 
 - **Most loads shared a machine,** each pinned to cores of its own, since there was an hour for all of them. They shared its disk and caches. Only the standard load ran alone.
 - **Six cores are tight for 0.5.0,** which takes over three beside the service. So its runs below overstate the gain, and the manual gives its best.
 - **The host took CPU in two rounds of the shapes.** The machine's cores waited 92 s in all during the first of 0.5.0, and 2,099 s during the third of 0.6.0, against under 4 s otherwise.
   In that third round `brokered` had found its plants when it was stopped, `buggy` and `churning` none, and `queued` had not reported. Their answers are unchecked.
-- **Three races with Jet and two of Jet itself gave nothing.** They were stopped at 175 s, which left under a minute beside a recording of 120 s.
+- **The race with Jet gave nothing,** for Jet, 0.5.0 or 0.6.0. Six plays of a recording of 120 s were stopped at 175 s, and two of one of 40 s at 140 s. Whether the experiment hangs or is slow to prepare was not found out.
 - **The replays ran while the machine's other cores were crowded.** The lock watch gained nothing in time, though its counted effort fell from 3.3 to 2.5. With all watches the effort fell from 8.1 to 5.8.
 - The first version, `96b6c8e`, was not run again. Its figures are below.
 

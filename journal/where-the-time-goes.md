@@ -261,3 +261,30 @@ Four clusters like the first ran side by side, in three zones. Each ran both bui
 2. **The tail is still the bursts,** as a wait for the checker. A racer takes 1.0 to 1.4 cores more than a node that only stores, or 700 to 900 ns a message.
 3. **Two runs collapsed with no fault,** one of each build, within a minute of each other. All their nodes went from a sixth of their cores to over half, and none could reach a majority until the run was given up minutes later.
    The clocks had been set six minutes before, so they may have drifted into a breach, which all 300 hosts then report to the ledger. [A drift made on purpose](bugs/breach-of-many-hosts-stops-the-ledger.md) did the same, and that is mended.
+
+## 0.6.0 on one machine
+
+This is **one run** of `200fd2085`: `soak --transport memory --shippers 60 --pairs 0 --warm-up 30 --seconds 20 --profile`, on 24 of 32 cores, with no TLS. Another load had the other eight, and the host stole 0.5 cores.
+It took 1.96 cores, with the recorder. Three runs alone and without it took 1.30 to 1.47, which is 2.6 to 2.9 times [the limit](#the-limit), at a p99 of 73 to 76 ms. Every answer was right.
+
+| stage, in ms at 50, 90, 99 and 100% | spool | wire | sync | causes | search | commit | all |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| | 30, 47, 50, 51 | 4, 5, 8, 21 | 4, 9, 15, 22 | 3, 9, 53, 99 | 7, 13, 38, 99 | 7, 14, 41, 89 | 54, 80, 150, 203 |
+
+| part, in cores | computing | in the kernel | wake-ups a second |
+| --- | --- | --- | --- |
+| the two racers | 0.55 each | 0.09 and 0.10 | 1,709 and 1,889 |
+| the third node | 0.17 | 0.07 | 1,122 |
+| the 60 shippers | 0.28 | 0.11 | 1,698 |
+
+| threads | cores | its floor |
+| --- | --- | --- |
+| checkers and their pool, of which the index has 0.40 | 0.69 | 0.19 |
+| shippers | 0.39 | 0.21 |
+| the ledger, with Ratis | 0.33 | 0.02 |
+| stores | 0.23 | 0.08 |
+| the optimising compiler; HTTP | 0.08; 0.04 | |
+
+The shippers are within twice their floor. The checkers' index is the largest part, and the ledger the farthest from its floor. Half of the median delay is the wait for a tick, and the tail is the wait for causes, the search and the commit.
+
+The first version, `96b6c8e`, [took](release-figures.md#the-manual-of-040) 7.0 to 8.0 cores on sockets for 250,000 messages a second from one host, at a p99 of 415 to 846 ms. That is about 30,000 ns a message, against 870 to 980 now. It was not run again, and has no profile.
