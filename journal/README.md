@@ -142,6 +142,9 @@ snapshots and the transfer of a snapshot. The last column names any later decisi
 | | [figures-by-the-way](figures-by-the-way.md) | single measurements of adapters, probes and distant nodes | |
 | | [jet](jet.md) | the race against Hazelcast Jet | |
 | | [two-hours](two-hours.md) | the long run, on disks too small for its history | |
+| | [two-hours-at-0.4.0](two-hours-at-0.4.0.md) | the standard load through two hours of faults | |
+| | [two-hours-of-the-fleet](two-hours-of-the-fleet.md) | why the fleet's long runs fill their disks | |
+| | [scaling-at-0.4.0](scaling-at-0.4.0.md) | what three, six and twelve nodes held before the one log | |
 | | [two-hours-earlier](two-hours-earlier.md) | the tables of earlier releases' long runs | |
 | | [thousand-machines](thousand-machines.md) | a thousand hosts, the wait for causes, and the capacity of three, six and twelve nodes | |
 | | [where-the-time-goes](where-the-time-goes.md) | the fleet at full size on separate machines, beside the hardware's limit | |

@@ -60,3 +60,8 @@ The target is to be level in 5 s. **No build is level at all**, and loopback had
 - A racer's files grew to 3.6 and 5 GiB, where a replay of late hosts has 280 MiB. The cause is not known.
 
 A racer of 4 cores has about twice the room that the mean load needs, and this path costs about that much more. [Following a rereading](following-a-rereading.md) has what was done about it.
+
+## The release
+
+[Following a rereading](following-a-rereading.md) got the fleet level again after late hosts. [The manual](../docs/scaling.md#faults) has the other faults, played again on `200fd208`, this time to their verdicts.
+They were not timed to the bursts. The stall of 27 s after a loss of power came 33 s after a racer had been wiped. The logs say nothing of it. It may be that no level checker was left.

@@ -78,7 +78,7 @@ The likely cause is that the serial collector leaves dead objects in place unles
 | 31 | 3,348,000 | 5,557 | 65, 95, 552, 11 | 23,943 | 115.7 | 8.5 | 109.1 |
 | 40 | 4,320,000 | 5,598 | 68, 94, 534, 12 | 23,974 | 115.7 | 8.5 | 100.8 |
 
-The middle row has the largest bases. They grow by 3% in the first six hours, while the forgotten ids fill, and a little with the length of the numbers. Ten million processes were not played.
+The middle row has the largest bases. They grow by 3% in the first six hours, while the forgotten ids fill, and a little with the length of the numbers. The replay was meant to last 72 hours, and was stopped after 41, before its plants were judged. Ten million processes were not played.
 The replay cannot show the ledger, stores, shippers, evidence or faults, nor the fleet's keys. The first long run of the real fleet [failed on evidence](bugs/slow-evidence-fills-disks.md), of which it knows nothing.
 
 **What a base costs.** Most of it was condensing the preludes of ended processes again, at about 40 us each. They are now copied, the search for the cut does not read them, and a bit filter stands before the forgotten ids.

@@ -36,3 +36,13 @@ The median host lost 8%, a tenth of them over 27%, and the worst 45%. The [toler
 ## A thousand hosts
 
 Before hundreds of machines are taken, twenty play all thousand hosts, to show whether the nodes hold that many.
+
+With `21490f1a`, six of them were nodes and fourteen had 72 shippers each. Every answer was right, at a p99 of 2.4 s, but the hosts' machines had almost no idle time, and a shipper took 0.012 cores.
+
+On 340 machines, [the p99 was 0.5 s](../docs/scaling.md#a-thousand-hosts), against 1.0 s at 0.4.0, and a shipper took under a third of the CPU. That is one run. No more machines were asked for.
+
+| stage | spool | wire | sync | causes | search | commit |
+| --- | --- | --- | --- | --- | --- | --- |
+| ms at 99% | 50 | 21 | 45 | 138 | 71 | 95 |
+
+No stage makes the tail by itself. Eleven of twelve periods of 5 s had no delay over 0.29 s, and one had 0.8 s.

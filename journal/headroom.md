@@ -52,3 +52,16 @@ These are shares of one node's samples.
 ## The release
 
 Are the answers right when twelve nodes fail at the highest rate that they hold? And what do three, six and twelve nodes of the release hold, with no `--spread`? That takes the same cluster.
+
+[The manual](../docs/scaling.md#10030-processes) has its runs. They were worse than those above, so five clusters of three nodes each ran 9M with two builds, in alternating order.
+
+| build | delay p99, ms | cores |
+| --- | --- | --- |
+| `21490f1a` | 1,349; 1,657; 1,448; 853; 1,790 | 9.3; 10.8; 10.1; 9.5; 8.7 |
+| `200fd208` | 8,846; 938; 405; 2,078; 985 | 11.5; 11.9; 8.9; 10.8; 13.6 |
+
+The ranges overlap, so most of the difference from the earlier table is the machines. But the later build took more cores in four of five, mostly since a third node had stepped in, and **a regression at the start of a large run is not ruled out.**
+A rule that made walkers wait for a rereading was [removed afterwards](following-a-rereading.md#on-separate-machines), and these runs were not repeated.
+
+A first try at faults on twelve nodes had `21490f1a`, 12M and `--retain 30`. It was 30 s behind before its first fault, filled disks of 8 GiB, and was not judged. At 9M the release's answers were right through a kill, a pause and a wipe of a racer.
+The first two delayed a detection by at most 1.6 s. After the wipe the delay grew to 13 s by the run's end. Twelve nodes have not been judged through a loss of power or of a zone.

@@ -85,7 +85,7 @@ Then in turn at commit 7cf69fe, with seeds 1, 2 and 3. The first had three pairs
 
 ## On many machines
 
-[Scaling](../docs/scaling.md) has the runs that stand. These came before them, one run each, on the same kind of machines.
+[Scaling](scaling-at-0.4.0.md) has the runs that stand. These came before them, one run each, on the same kind of machines.
 
 | guess or attempt | what happened |
 | --- | --- |

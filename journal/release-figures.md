@@ -59,7 +59,7 @@ The rest of this page has the figures that were taken before, with their commits
 
 Figures are of `2cf47d2` unless they name another commit, on virtual machines with AMD EPYC cores and OpenJDK 17. The standard load had 32 cores, and the rest 8. The same run can differ by 30%
 between machines. Release 0.2.0 (`7494040`) ran in turn on the same machine. A cell gives each of three runs, or their range, and **bold** misses the target.
-No soak of `2cf47d2` had a missed plant, a false alarm or a wrong verdict. [Soak](../docs/soak.md) defines the fields, and [Scaling](../docs/scaling.md) has runs on separate machines.
+No soak of `2cf47d2` had a missed plant, a false alarm or a wrong verdict. [Soak](../docs/soak.md) defines the fields, and [Scaling](scaling-at-0.4.0.md) has runs on separate machines.
 
 ### Builds after `1fed7a1c`
 

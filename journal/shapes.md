@@ -84,7 +84,7 @@ release 0.2.0 (`7494040`). In the first run of 0.2.0, the host was somewhat shor
 | final verdicts | 10 s | 0.10 to 0.11 s | met | 0.14 |
 
 So on this load the delay is lower than in 0.2.0, and the nodes take about a tenth more CPU. Each rise is from one pair with a window of 10 s, and makes most of the
-spread in the figure for each core. Checkers' scratch files are not in the disk figure: [Deploying](../docs/deploying.md#sizing) has them. [Scaling](../docs/scaling.md) has this load on separate machines.
+spread in the figure for each core. Checkers' scratch files are not in the disk figure: [Deploying](../docs/deploying.md#sizing) has them. [Scaling](scaling-at-0.4.0.md) has this load on separate machines.
 
 ### While nodes fail
 

@@ -41,7 +41,7 @@ That had a cause of its own, which [is mended](catching-up.md). The same fault t
 
 ## The run
 
-A cluster of 1,000 machines was refused: 500 was the most to be had. So each host's machine got two shippers and twenty processes. [Scaling](../docs/scaling.md#a-thousand-hosts) has the figures.
+A cluster of 1,000 machines was refused: 500 was the most to be had. So each host's machine got two shippers and twenty processes. [Scaling](scaling-at-0.4.0.md#a-thousand-hosts) has the figures.
 
 - **One core was too little for twenty processes on sockets.** The tunnel and the kernel took most of it, and some machines were full. So some host was late in about one second of five, and scouts kept setting out.
   At a quarter of the rate, the p99 fell from 969 to 372 ms. The rehearsal, in memory, could not show that.
@@ -96,7 +96,7 @@ One machine cannot say, for the same reason as before.
 **The plan.** The six clusters run side by side, each with three machines for the service. A rate **holds** if every answer is right and live, and the p99 is under the 2 s after which `status` calls a run behind.
 Then come profiles just above the limits, 30,000 processes, a run with no `--spread`, and the loss of a checking machine at the highest rate that held.
 
-**The result** is in [Scaling](../docs/scaling.md#what-a-cluster-holds). Its build is `00b55790` with the change below. Every run is noisy: `/proc/stat` showed up to 5 of a machine's 8 cores stolen, and others lost none.
+**The result** is in [Scaling](scaling-at-0.4.0.md#what-a-cluster-holds). Its build is `00b55790` with the change below. Every run is noisy: `/proc/stat` showed up to 5 of a machine's 8 cores stolen, and others lost none.
 The six clusters may have stolen from each other. Twelve large nodes were not tried between 9M and 12M with `--spread`.
 
 ### A stall of a third of a second

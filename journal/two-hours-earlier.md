@@ -1,6 +1,6 @@
 # Two hours of faults, by earlier releases
 
-The standard load on [separate machines](../docs/scaling.md#the-machines): 600 JVMs on eleven hosts, 1.5M messages a second, 20 watches,
+The standard load on [separate machines](scaling-at-0.4.0.md#the-machines): 600 JVMs on eleven hosts, 1.5M messages a second, 20 watches,
 and three nodes with default settings. Each machine had 4 cores, and every link of the debugger was TLS. It is one run, at `82dc4aa`:
 
 ```sh

@@ -2,7 +2,7 @@
 
 The two-hour soak needs some 45 GB on a checking node, and the machines had 24. Only 8 of those could be made to lose unsynced writes.
 So it runs with a retention, and the node whose power is cut is the one that was replaced, after the long pause has been trimmed.
-[The manual](../docs/two-hours.md) has the run that stands, at `82dc4aa`.
+[The manual](two-hours-at-0.4.0.md) has the run that stands, at `82dc4aa`.
 
 ## The run at `82dc4aa`
 
@@ -53,7 +53,7 @@ At scale 0.05 the stall showed on neither build. At full scale on one machine, a
 
 This is `cd26f57`, in release 0.2.0, against the targets of its time.
 
-The standard load on [separate machines](../docs/scaling.md#the-machines): 600 JVMs on eleven hosts, 1,499,970 messages a second, 20 watches,
+The standard load on [separate machines](scaling-at-0.4.0.md#the-machines): 600 JVMs on eleven hosts, 1,499,970 messages a second, 20 watches,
 and three nodes with a fixed heap of 1 GiB. Each of those machines had 4 cores. It is one run:
 
 ```sh
@@ -157,7 +157,7 @@ that build had been level about 47 s after all its nodes were killed. `2049710d`
 
 ## The finished runs for 0.4.0
 
-[The manual](../docs/two-hours.md) has the two runs that ended, both of `0896c6ff`. The service had 16 cores this time, and used 12.5.
+[The manual](two-hours-at-0.4.0.md) has the two runs that ended, both of `0896c6ff`. The service had 16 cores this time, and used 12.5.
 
 Four changes to the product came while they ran, and have had no long run: [a leave's wait for a spare](bugs/leave-ends-before-the-spare-votes.md), [evidence in batches](evidence-in-batches.md),
 [pages kept for a stalled mirror](thousand-machines.md), and [catching up in step](outages-in-step.md).

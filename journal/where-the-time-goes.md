@@ -288,3 +288,23 @@ It took 1.96 cores, with the recorder. Three runs alone and without it took 1.30
 The shippers are within twice their floor. The checkers' index is the largest part, and the ledger the farthest from its floor. Half of the median delay is the wait for a tick, and the tail is the wait for causes, the search and the commit.
 
 The first version, `96b6c8e`, [took](release-figures.md#the-manual-of-040) 7.0 to 8.0 cores on sockets for 250,000 messages a second from one host, at a p99 of 415 to 846 ms. That is about 30,000 ns a message, against 870 to 980 now. It was not run again, and has no profile.
+
+## The fleet on the release
+
+Three clusters like the first each ran `200fd208` and then 0.5.0, with chrony and the default tolerance. [The manual](../docs/scaling.md#the-fleet) has the totals. The release took 7.2 to 7.8 cores, or 4.2 to 4.6 times the limit of 1.7.
+0.5.0 took 24 to 30, and was stopped after 260 s with no plant found in its measured minute.
+
+| stage, in ms at 50 and 99% | spool | sync | causes | search | commit |
+| --- | --- | --- | --- | --- | --- |
+| seed 6490 | 25; 54 | 9; 31 | 25; 1,366 | 13; 194 | 14; 120 |
+| 6500 | 25; 55 | 11; 36 | 60; 1,805 | 15; 116 | 18; 122 |
+| 6510 | 25; 236 | 10; 43 | 113; 1,711 | 16; 326 | 34; 274 |
+
+| machines, in % of their cores, over 50 s | computing | in the kernel | stolen | idle | the node's cores |
+| --- | --- | --- | --- | --- | --- |
+| the six racers | 35 to 48 | 12 to 19 | 2 to 19 | 23 to 47 | 1.5 to 2.1 |
+| the other nodes | 5 to 10 | 11 to 19 | 2 to 43 | 36 to 80 | 0.3 to 0.7 |
+| the service's machines | 9 to 19 | 10 to 17 | 6 to 65 | 14 to 72 | |
+
+**The tail is the wait for causes, behind each burst.** A racer takes 1.2 to 1.7 cores more than a node that only stores, or 800 to 1,100 ns a message. A burst of 7.5M would need six to eight cores, and it has about three.
+Four nodes idle meanwhile, since sharing a burst would have each of them read all history. The p99 is worse than in the last table, but the machines differ and the builds did not run in turn.

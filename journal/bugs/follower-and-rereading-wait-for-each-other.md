@@ -8,6 +8,6 @@ The rereading then read no further, since no matcher was near its front, and did
 **Fix.** A matcher moves on with every pass, empty or not.
 
 **Reach.** It takes a jump of the clock near the end of all histories, so that passes are empty until they are beyond the index. With 67 smaller jumps, the same case went idle.
-Nothing shows that a sound history could not have met it.
+But two property tests of sound histories also never went idle at `eb20a3a9`, in `DeathsTest` and `MissingHistoryTest`. They pass with this fix and without the rule that made walkers wait. Which of the two ended it was not tried.
 
 **Test.** `BadBytesTest.wellFormedRecordsInASenselessOrder`, seed 750, which `testing/run --all` plays.

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Draws capacity, and CPU for each message, against the number of nodes.
 
-Usage: measuring/scaling/plot.py measuring/scaling/runs.csv > docs/scaling.svg
+Usage: measuring/scaling/plot.py measuring/scaling/runs.csv > journal/scaling-at-0.4.0.svg
 """
 import csv
 import math

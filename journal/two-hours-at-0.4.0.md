@@ -1,4 +1,4 @@
-# Two hours of faults
+# Two hours of faults at 0.4.0
 
 `measuring/benchmarks/two-hours DIRECTORY 270111` plays the standard load for two hours, and breaks its three nodes in
 turn. The load has 600 JVMs on sockets, 1.5M messages a second, 20 watches and a retention of 300 s.
@@ -8,7 +8,7 @@ turn. The load has 600 JVMs on sockets, 1.5M messages a second, 20 watches and a
 
 It is one run, on one virtual machine. The service had 16 cores. The shipper and the nodes had priority on six more,
 which they shared with builds and tests, as they did the disk. Each node had a network namespace, and the links were TLS.
-Both runs on this page are of a [slightly earlier build](../journal/two-hours.md#the-finished-runs-for-040), which took longer to catch up after an outage.
+Both runs on this page are of a [slightly earlier build](two-hours.md#the-finished-runs-for-040), which took longer to catch up after an outage.
 
 ## Delay
 
@@ -41,7 +41,7 @@ CPU and delay leave out the nodes' faults. The target is that no figure grows by
 Memory is sampled; the shipper's true peak was 139 MiB. A node's disk was level at 3.8 GiB until the process was stopped.
 Afterwards it stayed at 5 to 6 GiB, of which the checker's files were 2.4 at the end. That build never shrank them.
 
-![Delay, memory, disk, traffic, throughput and CPU over the two hours](two-hours.svg)
+![Delay, memory, disk, traffic, throughput and CPU over the two hours](two-hours-at-0.4.0.svg)
 
 In the plots, disk is the three nodes' histories. Traffic is only the stamps, and the debugger's CPU is only the shipper's.
 
