@@ -14,7 +14,7 @@ which takes up to one core of each machine. Every link of the debugger was TLS.
 Their hosts had other tenants. A core's speed can differ twofold between machines, and in the tests of capacity some
 machines lost over half of their CPU time to their host. So the same rate can hold in one run and not in the next.
 
-Each row is **one run** of [`soak --cluster --agents`](soak.md#several-machines) with `--scale 16.67 --pairs 0 --clock-tolerance 500`. CPU is that of nodes and shippers, without the application's rise.
+Each row is **one run** of [`soak --cluster --agents`](../docs/soak.md#several-machines) with `--scale 16.67 --pairs 0 --clock-tolerance 500`. CPU is that of nodes and shippers, without the application's rise.
 The 200 watches are one `ALL` over every process, eight over 1,180 or more, two over the accounts, and narrow ones.
 
 ## What a cluster holds
@@ -71,7 +71,7 @@ such a run.
 
 - **On three nodes, matching.** It takes over half of a checking node's CPU, and indexing a quarter.
 - **On more, reading.** Every share reads every history, so more nodes divide only the matching.
-- **The slowest pair of machines.** A share is late if both of its racers are slow, and that build did not [replace them](placement.md#racers). More
+- **The slowest pair of machines.** A share is late if both of its racers are slow, and that build did not [replace them](../docs/placement.md#racers). More
   shares make such a pair more likely. The median delay then stays low, while the p99 grows.
 - **Being far behind.** In a cluster of more than three nodes, a checker that is over about ten seconds behind has to
   ask other nodes for history. That slows it further, and it may not catch up while the load lasts.
@@ -102,7 +102,7 @@ took 16 s. Some racers were far behind, so no higher rate was tried.
 
 ### With no `--spread`
 
-At 10.5M, twelve nodes of 8 cores [split](placement.md#splitting) the run into six shares within its first half minute.
+At 10.5M, twelve nodes of 8 cores [split](../docs/placement.md#splitting) the run into six shares within its first half minute.
 But the new shares never caught up, and the p50 was 14 s. Every answer was right. That build fetched their histories one
 at a time, and the current one has not been measured at this size. Give `--spread` to a run of this size.
 
@@ -126,7 +126,7 @@ In a third run, three machines with six hosts were destroyed. Detections went on
 
 ## Sizing a cluster
 
-[Deploying](deploying.md#sizing) has the rules for any load. For loads like the standard one:
+[Deploying](../docs/deploying.md#sizing) has the rules for any load. For loads like the standard one:
 
 | load | cluster |
 | --- | --- |
@@ -139,7 +139,7 @@ In a third run, three machines with six hosts were destroyed. Detections went on
 While a heap grows, its collections are slower: up to 0.1 s at 1,800 processes. `CUTWATCH_NODE_HEAP` touches all of it in advance.
 
 At scale 1 a checking node's disk grows by 4.3 MB of history and about 2 MB of checker's files a second: some 45 GB in
-two hours, unless the run has a [retention](retention.md).
+two hours, unless the run has a [retention](../docs/retention.md).
 
 On sockets, the load generator needs about 11 cores at scale 1, and the network's work comes on top. Here a host's tunnel carried about
 300,000 messages a second, and a host of 8 cores with a whole region was full at about 550,000.
