@@ -9,7 +9,7 @@ One machine cannot give six nodes and 300 shippers cores of their own, or lose p
 
 ## The method
 
-Each run was `soak --shape fleet --retain 60 --warm-up 60 --pairs 0`. [`faulty-node`](../measuring/scaling/faulty-node) killed a node for 15 s, paused one for 20 s, or wiped one for 30 s, every three minutes.
+Each run was `soak --shape fleet --retain 60 --warm-up 60 --pairs 0`. `measuring/scaling/faulty-node` killed a node for 15 s, paused one for 20 s, or wiped one for 30 s, every three minutes.
 The hosts took 6 to 26% of the nodes' cores. **No run reached two hours, or its verdicts.** The fleet had never been run for over three minutes before, which hid all of this.
 
 | build | disks | stopped after, min | what happened |
